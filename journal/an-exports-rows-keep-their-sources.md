@@ -24,7 +24,11 @@ an authoritative feed would otherwise lower it further than in the origin.
 removed was exported only while some feed had a row for it, so the first feed to place the thing got through. It is now always exported. By reading I found that a parent's pin
 against one feed was lost too, which is now `parent_held_for:SOURCE`.
 
-**What is left.** 2,999 of that twin's first 3,000 seeds pass. An export doesn't say that a feed has agreed to a revocation, so the new cluster holds back a row that the origin takes.
-In seed 1788 that row is a move. In the origin it leaves a departure, which keeps out a user whose own grant was revoked. In the new cluster nothing moves, and
-the user reads through a group's grant on the document, as they would have in the origin without the move. The mend is a row for each agreement. It would be the first row of an export that
-opens a pin, so a stale export must be kept from replaying it. Neither twin has renames, nested groups or ends.
+**Narrow stories found more.** With one row written 30 times, 7 of 600 stories failed. I had thought that a standing revocation needs no list of the feeds that it holds back, since it holds back all.
+But once one feed ends it in the new cluster, only the listed ones stay out. So `_held_for` is now written for each, and for a feed's move that a person's placement holds back.
+And the note that an agreed feed's row would bring walls passed for a row of that feed, which a person's regrant then gave to it.
+
+**What is left.** 5 of 6,000 stories fail, all with a parent: 1788, and the narrow 728, 764, 1331 and 2141. Holding a feed back is no safe side for a parent, since the thing stays in its old folder.
+An export doesn't say that a feed has agreed to a revocation (`faults/sources/export-forgets-that-a-feed-agreed.py`), nor, in 728, that it has a row for the very folder that a person chose.
+The mend is to export a pin whole, which would replace all the `_held` rows. It would be the first row of an export that opens a pin, so a stale export must be kept from replaying it.
+Neither twin has renames, nested groups or ends.

@@ -178,7 +178,7 @@ type ListPermissionsResponse struct {
 	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
 	// A clearance that was lowered has the level 0 here. What is left of it is among the permissions.
 	// A parent that was revoked is here with the folder of a source's row for it, or else with picket-any.
-	// A parent is relayed if only its source is still held back.
+	// A parent is here again, and relayed, for each source whose row is held back.
 	// A member is here again, relayed, with each source whose row would bring the group's walls all the same.
 	Revoked []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// False until an upgrade from release 0.3.1 is finalized. A missing row then ends its pin at once, and complete is unknown.

@@ -472,7 +472,7 @@ type PermissionChange struct {
 	// A removed one says that the source's row for that folder was held back there, and brought no walls.
 	// An added member_walls says that its member has left the group there, and has kept its walls.
 	// A removed member follows its revocation, and says that its source's row would bring the group's walls there all the same.
-	// An added viewer or member, a clearance, or a parent with a source of its own, grants nothing: it says that its source's row is held back there, though another feed's is not.
+	// An added viewer or member, a clearance, or a parent with a source of its own, grants nothing: it says that its source's row is held back there.
 	Relayed bool `protobuf:"varint,30,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// With exported: the sources that have this row in the other cluster. It is theirs here too, and ends when they drop it,
 	// or when the load's source does.

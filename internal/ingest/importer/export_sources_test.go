@@ -92,6 +92,31 @@ func TestAFeedFilesNothingThatAPersonTookOutInTheClusterOfAnExport(t *testing.T)
 	}
 }
 
+// The revocation stands at the export, and ends for hr only afterwards.
+func TestAFeedThatHadARevokedRowStaysHeldBackOnceAnotherRegrantsItInTheClusterOfAnExport(t *testing.T) {
+	for _, row := range list("doc:d0,viewer,user:u0", "group:g,member,user:u0", "doc:d0,parent,folder:open") {
+		old, w := newWorld(t), newWorld(t)
+		write := func(w *world, source, row string, isMissing bool) {
+			change := w.steps(row)[0].Change()
+			change.Missing = isMissing
+			_, err := w.try(&picketv1.WritePermissionsRequest{Source: source, AllowUnknown: true, Changes: []*picketv1.PermissionChange{change}})
+			require.NoError(t, err)
+		}
+		old.byHand("doc:d0,viewer,group:g", "folder:open,viewer,user:u0")
+		write(old, "wiki", row, false)
+		old.byHand("-" + row)
+		w.syncExport("moved", old.export())
+		for _, cluster := range []*world{old, w} {
+			write(cluster, "hr", "-"+row, false)
+			write(cluster, "hr", row, false)
+			require.NotEmpty(t, cluster.readings())
+			write(cluster, "wiki", row, false)
+			write(cluster, "hr", "-"+row, true)
+			assert.Empty(t, cluster.readings(), row)
+		}
+	}
+}
+
 func TestAGrantWhoseSourcesMayBeCutOffIsLeftOut(t *testing.T) {
 	w := newWorld(t)
 	w.accepts("import", w.rawFile("object,relation,subject,exported_from\ndoc:d0,viewer,user:u0,hr\ndoc:d0,viewer,user:u1,h")...)
@@ -100,13 +125,15 @@ func TestAGrantWhoseSourcesMayBeCutOffIsLeftOut(t *testing.T) {
 
 // Feeds and people write grants, places, levels and walls, and feeds drop them. Halfway a second cluster loads the first's
 // export, and then gets the same writes.
+// A narrow story has one kind of row for one thing, so that pins are ended and made again.
 func TestTheClusterOfAnExportOpensNoMoreAfterTheSameWrites(t *testing.T) {
 	for seed := range *leaverSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { tellExportStory(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { tellExportStory(t, seed, false) })
+		t.Run(fmt.Sprint(seed, "-narrow"), func(t *testing.T) { tellExportStory(t, seed, true) })
 	}
 }
 
-func tellExportStory(t *testing.T, seed uint64) {
+func tellExportStory(t *testing.T, seed uint64, isNarrow bool) {
 	r, old := rand.New(rand.NewPCG(seed, 5)), newWorld(t)
 	clusters, story := []*world{old}, []string{}
 	old.byHand("folder:f0,viewer,user:u0", "folder:f1,viewer,group:g0", "doc:d0,viewer,group:g1")
@@ -117,8 +144,15 @@ func tellExportStory(t *testing.T, seed uint64) {
 			clusters, story = append(clusters, w), append(story, old.export())
 		}
 		user, group, doc := fmt.Sprint("user:u", r.IntN(2)), fmt.Sprint("group:g", r.IntN(2)), fmt.Sprint("doc:d", r.IntN(2))
-		row := list(group+",member,"+user, doc+",viewer,"+user, fmt.Sprint(doc, ",parent,folder:f", r.IntN(2)), doc+",blocked,"+group,
-			fmt.Sprint(user, ",level,", 1+r.IntN(2)), fmt.Sprint(doc, ",level,", 1+r.IntN(2)))[r.IntN(6)]
+		if isNarrow {
+			user, group, doc = "user:u1", "group:g1", "doc:d1"
+		}
+		rows := list(group+",member,"+user, doc+",viewer,"+user, fmt.Sprint(doc, ",parent,folder:f", r.IntN(2)), doc+",blocked,"+group,
+			fmt.Sprint(user, ",level,", 1+r.IntN(2)), fmt.Sprint(doc, ",level,", 1+r.IntN(2)))
+		row := rows[r.IntN(6)]
+		if isNarrow {
+			row = rows[seed%3]
+		}
 		source, sign := list("", "hr", "wiki")[r.IntN(3)], list("", "", "", "-", "?")[r.IntN(5)]
 		if source == "" && sign == "?" {
 			sign = "-"

@@ -36,6 +36,8 @@ type Diff struct {
 	claims []Step
 	// unfiledRows follow the revocations of parents. They are held back, and so keep the folders' names for the next export.
 	unfiledRows []Step
+	// heldRows follow those. They note which sources a pin holds back.
+	heldRows []Step
 	// revoked has the slots that the files revoke. Such a row is no missing one, which would end its own pin.
 	revoked map[slot]bool
 	// stale takes away the holds that interrupted runs left behind.
@@ -208,7 +210,7 @@ func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
 	resumptions, rest := splitResumptions(rest)
 	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, d.unfiledRows,
-		d.wanted.endClaims(&d.current.Set), d.lastLowerings(), resumptions, d.stale)
+		d.wanted.endClaims(&d.current.Set), d.lastLowerings(), d.heldRows, resumptions, d.stale)
 }
 
 // splitResumptions lets the store hear what the files say, or no longer say, about a user's other names first.

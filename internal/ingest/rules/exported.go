@@ -24,7 +24,7 @@ const (
 	// departureRules gives a name the rules of a departure, for the rows that have keys.DepartureRelation and that name.
 	departureRules = "departure_rules"
 	memberLeft     = "member_left"
-	// heldFor comes between viewer, member, parent or level and a source, whose row is held back though another feed has ended the revocation.
+	// heldFor comes between viewer, member, parent or level and a source, whose row is held back. That outlasts the revocation, if another feed ends it.
 	// After member_walls it follows a member_revoked, and says that the source's row would bring the group's walls all the same.
 	heldFor = "_held_for:"
 )
@@ -151,9 +151,10 @@ func (d *Diff) wantHeldRows() {
 		if bringsWalls {
 			r.Value = 0
 		}
-		_, isHeld := d.current.wish(r, r.Source)
+		wish, isHeld := d.current.wish(r, r.Source)
+		isHeld = isHeld && !wish.Remove && r.Relation != Level // a lowering forgets what was asked
 		if bringsWalls && !d.current.rejoinable[r] || !bringsWalls && !isHeld {
-			d.claims = push(d.claims, Step{Rule: r, Remove: bringsWalls, Relayed: true})
+			d.heldRows = push(d.heldRows, Step{Rule: r, Remove: bringsWalls, Relayed: true})
 		}
 	}
 }
@@ -209,11 +210,13 @@ func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Depart
 
 // heldRows returns the rows with heldFor.
 func (s *State) heldRows() (rows []ExportedRow) {
+	if !s.DatesMissingRows { // the cluster's protocol is too early to load them
+		return nil
+	}
 	for _, wish := range s.Wishes {
-		_, isRevoked := s.revoked.Get(wish.Rule)
-		isClearance := wish.Relation == Level && !wish.Restricts() && wish.Value > 0 && !s.lowered[wish.Object]
-		isMove := s.closedMoves[wishKey{wish.slot(), wish.Source}]
-		if (wish.Relation == Viewer || wish.Relation == Member || isClearance || isMove) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
+		isClearance := wish.Relation == Level && !wish.Restricts() && wish.Value > 0
+		isPinned := wish.Relation == Viewer || wish.Relation == Member || isClearance || s.isPinnedMove(wish)
+		if isPinned && !wish.Remove && validate.Source(wish.Source) == nil {
 			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.lastColumn()})
 		}
 	}
@@ -223,4 +226,13 @@ func (s *State) heldRows() (rows []ExportedRow) {
 		}
 	}
 	return rows
+}
+
+// isPinnedMove reports whether a source's parent is held back by a pin, or will be once another feed has agreed to a person's.
+func (s *State) isPinnedMove(wish Wish) bool {
+	if wish.Relation != Parent || wish.Subject == "" || wish.Subject == "folder:"+keys.AnyFolder || wish.Reason == picketv1.HeldChange_REASON_GUESSED {
+		return false
+	}
+	now, _ := s.Get(wish.Rule)
+	return s.closedMoves[wishKey{wish.slot(), wish.Source}] || now.Subject != wish.Subject && (now.from(keys.ByHand) || now.from(keys.ExportedHand))
 }

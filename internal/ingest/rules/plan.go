@@ -46,7 +46,9 @@ func holdOf(r Rule) string {
 
 // Plan orders the steps. stored lists the documents that have content, as "doc:id".
 func (d *Diff) Plan(stored []string) Plan {
-	var closing, leaving, moves, pins, joining, opening []Step
+	_, closing := splitMoves(d.heldRows)
+	heldValues, _ := split(d.heldRows, func(s Step) bool { return s.Relation.single() }) // the load's own rows change these pins
+	var leaving, moves, pins, joining, opening []Step
 	for _, s := range d.Steps {
 		switch {
 		case s.Relation == Parent:
@@ -64,7 +66,7 @@ func (d *Diff) Plan(stored []string) Plan {
 		}
 	}
 	for _, s := range d.claims { // a claim adds its rule, if somebody has removed that meanwhile
-		if s.Restricts() || s.Remove || s.isWallsOnly() || s.Relayed && (s.Relation != Parent || s.Source != "") {
+		if s.Restricts() || s.Remove || s.isWallsOnly() {
 			closing = push(closing, s)
 		} else {
 			opening = push(opening, s)
@@ -93,7 +95,7 @@ func (d *Diff) Plan(stored []string) Plan {
 	resumptions, opening := splitResumptions(opening)
 	return Plan{
 		Close: slices.Concat(closeSteps...),
-		Open:  slices.Concat(phases.of(joining), phases.of(opening), d.unfiledRows, d.lastLowerings(), phases.of(resumptions), lift, d.stale),
+		Open:  slices.Concat(phases.of(joining), phases.of(opening), d.unfiledRows, d.lastLowerings(), heldValues, phases.of(resumptions), lift, d.stale),
 	}
 }
 

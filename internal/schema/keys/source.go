@@ -29,6 +29,9 @@ const (
 	ExportedHand = "hand:exported"
 )
 
+// AnyFolder stands in an export's revocation of a parent that no feed has a row for yet.
+const AnyFolder = "picket-any"
+
 // HoldPrefix begins the names of the groups that a load puts temporary walls against.
 const HoldPrefix = "group:picket-hold-"
 

@@ -406,7 +406,9 @@ func (s *slot) decideGrant(e edit) {
 		}
 		if e.byHand() { // what is granted back belongs again to the feeds that have it
 			for _, request := range slices.Clone(s.pin.GetWishes()) {
-				s.adopt(request.Source)
+				if !onlyBringsWalls(request) {
+					s.adopt(request.Source)
+				}
 			}
 		}
 		s.reopen(e.source)

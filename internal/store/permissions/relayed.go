@@ -96,7 +96,7 @@ func (w *writer) relayRevocation(change *picketv1.PermissionChange, source strin
 	after := before.clone()
 	if before.fact.Relation == keys.MemberOf {
 		if after.closedTo(source) {
-			after.deferEdit(edit{source: source, present: true}, notSentSince)
+			after.deferEdit(edit{source: source, present: before.requestOf(source).GetPresent()}, notSentSince)
 			after.requestOf(source).Restricts = true
 		}
 		w.store(before, after)
@@ -111,17 +111,21 @@ func (w *writer) relayRevocation(change *picketv1.PermissionChange, source strin
 	w.store(before, after)
 }
 
+// onlyBringsWalls reports whether a request is such a note, of a source that hasn't asked for the membership.
+func onlyBringsWalls(request *wire.PermissionPin_Wish) bool { return !request.Present }
+
 func isHeldRow(change *picketv1.PermissionChange) bool {
 	relation := change.GetAdd().GetRelation()
 	return change.Relayed && (relation == "viewer" || relation == "member" || relation == "parent" && change.Source != "" || change.GetSetLevel() != nil)
 }
 
-// relayHeldRow pins a viewer, membership, parent or clearance against one source. In the other cluster a feed has opened it since it was revoked,
-// so it is no revocation there, and still this source's row is held back.
+// relayHeldRow pins a viewer, membership, parent or clearance against one source. That holds whether or not another feed
+// has ended the revocation, there or later here.
 func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) {
 	key, target, _ := factOf(change)
 	before := w.load(key)
-	if before.closedTo(source) {
+	asked := before.requestOf(source)
+	if before.closedTo(source) && asked.GetPresent() && (bytes.Equal(asked.Target, target) || reason(asked.Reason) != notSentSince) {
 		return
 	}
 	after := before.clone()
@@ -129,7 +133,9 @@ func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) 
 	pin.Closed, pin.Reopened = true, pin.Reopened || !pin.Closed
 	pin.Agreed = slices.DeleteFunc(pin.Agreed, func(agreed string) bool { return agreed == source })
 	after.deferEdit(edit{source: source, present: true, target: target}, notSentSince)
-	after.requestOf(source).Restricts = before.fact.Relation == keys.Parent // the folder's walls may apply there
+	if before.fact.Relation == keys.Parent { // the folder's walls apply, unless the export has said that they don't
+		after.requestOf(source).Restricts = !bytes.Equal(after.requestOf(keys.ExportedHand).GetTarget(), target)
+	}
 	w.store(before, after)
 }
 

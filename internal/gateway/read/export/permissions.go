@@ -140,9 +140,6 @@ func listsFolder(pin *wire.PermissionPin, folder []byte) bool {
 	})
 }
 
-// anyFolder stands in the revocation of a parent that no feed has a row for yet.
-const anyFolder = "picket-any"
-
 // isFeedsParent reports whether a pin on a parent holds back a source's own row, and no guess.
 func isFeedsParent(wish *wire.PermissionPin_Wish) bool {
 	return wish.Present && len(wish.Target) > 0 && picketv1.HeldChange_Reason(wish.Reason) != picketv1.HeldChange_REASON_GUESSED
@@ -181,7 +178,7 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 		if isGrant || isClearance {
 			page.Revoked = append(append(page.Revoked, fact.Change(isGrant)), rejoinings(fact, &pin)...)
 		} else if fact.Relation == keys.Parent {
-			fact.Target = []byte(anyFolder)
+			fact.Target = []byte(keys.AnyFolder)
 			if i := slices.IndexFunc(pin.Wishes, isFeedsParent); i >= 0 {
 				fact.Target = pin.Wishes[i].Target
 			}
@@ -190,7 +187,7 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
-		if fact.Relation == keys.Parent && pin.Reopened && pin.Closed && isFeedsParent(wish) && !slices.Contains(pin.Agreed, wish.Source) && !req.GetOnlyHeld() {
+		if fact.Relation == keys.Parent && pin.Closed && isFeedsParent(wish) && !slices.Contains(pin.Agreed, wish.Source) && !req.GetOnlyHeld() {
 			closed := keys.Held(fact, wish).Change
 			closed.Relayed, page.Revoked = true, append(page.Revoked, closed)
 		}
