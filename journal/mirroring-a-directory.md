@@ -30,8 +30,7 @@ SCIM has the store carry them, by a call that the public API refuses for users. 
 It has to know the old name after a kill, a restore, or a month in which the account was disabled. A file of its own would be lost with its host, and a source's note has a megabyte, where 45,000 names and SIDs
 need more. So each name is a membership between two groups that nobody is in. Those cost a row each, and a search nothing. They also tell when a name has gone to another account.
 
-What is restricted under the old name later doesn't follow, as it would under SCIM. That needs a rule in the store. Nor is an account suspended that was disabled, lost its name to another,
-and has got it back with whatever was granted to that name meanwhile.
+What is restricted under the old name later doesn't follow, as it would under SCIM. That needs a rule in the store.
 
 ## What a reading can miss
 

@@ -14,7 +14,7 @@ import (
 // People write rules about names, and the directory may give an account another name, or a name to another account.
 // So the cluster remembers who has had which, also while an account is disabled or gone.
 
-// A record says that an account has a name, or had it before its last.
+// A record has an account's latest name. A former one says that the account has given the name up, or lost it to another.
 type record struct {
 	user, principal string
 	isFormer        bool
@@ -133,10 +133,12 @@ func (p *person) closingsFor(user string, groups []string) (changes []*picketv1.
 	return changes
 }
 
-// newcomers returns the records that are wanted and not stored.
+func (r record) former() record { return record{r.user, r.principal, true} }
+
+// newcomers returns the records of the accounts that take a name, or take one back.
 func (st *stored) newcomers(w *wanted) (records []record) {
 	for principal, user := range w.users {
-		if rec := (record{user, principal, false}); !st.records[rec] && !st.taken[user] {
+		if rec := (record{user, principal, false}); (!st.records[rec] || st.records[rec.former()]) && !st.taken[user] {
 			records = append(records, rec)
 		}
 	}
@@ -147,7 +149,7 @@ func (st *stored) newcomers(w *wanted) (records []record) {
 // A naming is what must be written before some names get their accounts' groups: first closings, then records.
 type naming struct {
 	closings []*picketv1.PermissionChange
-	// ended goes before begun, whose presence says that all the rest is done, and dropped after it.
+	// These are written in this order. Until the last, the next pass would do it all again.
 	ended, begun, dropped []record
 	warnings              []string
 }
@@ -164,7 +166,7 @@ func (l listing) naming(w *wanted) (n naming) {
 				continue
 			}
 			n.closings = append(n.closings, l.people.of(old.user).closingsFor(user, l.people.of(user).groups)...)
-			n.ended, n.dropped = append(n.ended, record{old.user, principal, true}), append(n.dropped, old)
+			n.ended, n.dropped = append(n.ended, old.former()), append(n.dropped, old)
 			if l.people.of(old.user).hasDeparture {
 				n.warnings = append(n.warnings, fmt.Sprintf("%s was %s, whom a departure keeps out of something, and is suspended; "+
 					"see picket lift %[2]s, wall the new name off, and run picket resume", user, old.user))
@@ -172,7 +174,14 @@ func (l listing) naming(w *wanted) (n naming) {
 		}
 	}
 	for _, rec := range n.begun {
-		wasAnothers := slices.ContainsFunc(byUser[rec.user], func(old record) bool { return old.principal != rec.principal })
+		wasAnothers := false
+		for _, old := range byUser[rec.user] {
+			if old == rec.former() {
+				n.dropped = append(n.dropped, old)
+			} else if old != rec {
+				wasAnothers, n.ended = true, append(n.ended, old.former())
+			}
+		}
 		if wasAnothers && l.people.of(rec.user).hasGrants {
 			n.closings = append(n.closings, suspend(rec.user))
 			n.warnings = append(n.warnings, fmt.Sprintf("%s was another account's name, still has that one's grants or clearance, and is suspended; "+

@@ -233,3 +233,16 @@ func TestNobodyElseKeepsSomebodyInADirectorysGroup(t *testing.T) {
 		}
 	}
 }
+
+// While ana's account is disabled, another has her name, and is granted a file under it.
+func TestAnAccountThatGetsItsNameBackInheritsNoGrant(t *testing.T) {
+	s := newOffice(t)
+	s.addAccount("2", "ana")
+	s.directory.accounts[0].isDisabled = true
+	s.pass()
+	s.write("", rule("doc:own", "viewer", "user:ana"))
+	s.directory.accounts[0].isDisabled, s.directory.accounts[1].isDisabled = false, true
+	require.Len(t, s.pass().Warnings, 1)
+	require.False(t, s.reads("ana", "own"))
+	require.Empty(t, s.pass().Warnings)
+}
