@@ -23,6 +23,8 @@ It is rechecked like any candidate. If it is hidden its shard is asked for the n
 Of the two misses among words, one lost by 0.0002, which is within a similarity's rounding, and one lost to a chunk with a typo's correction.
 Cranfield's nDCG@10 stays 0.433 for whole questions. Cut to two, three or four words, they gain up to 0.0014, and none loses.
 
+With the last mend below, a run of 120,000 chunks had it on all of 473 pages.
+
 **What it costs,** in µs a call with a floor, on 7.5M rows with the library. A block that has any of the words must now have its signs read.
 
 | | all | two or three words | question | one word | auditor | all, as a pilot |
@@ -30,7 +32,7 @@ Cranfield's nDCG@10 stays 0.433 for whole questions. Cut to two, three or four w
 | without | 1,488 | 1,133 | 2,693 | 1,196 | 3,635 | 2,550 |
 | with | 1,742 | 1,776 | 2,828 | 1,209 | 4,086 | 2,652 |
 
-About half the shards also send one more passage.
+At 768 dimensions the neighbours are searched first in any case, and it adds 2%. About half the shards also send one more passage.
 
 **Wrong guesses.**
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 
 	"larkmoor.example/picket/internal/text/keyword"
 )
@@ -13,8 +14,8 @@ func (k *ranking) keepsPlace() bool {
 }
 
 // judgeKeptPlace objects to a full first page that lacks that chunk. It reports whether the last result may be there for no other reason.
-func (k *ranking) judgeKeptPlace(scorer *keyword.Scorer, visible []chunk) (isLastKept bool) {
-	nearest := math.Inf(-1)
+func (k *ranking) judgeKeptPlace(fitting []*keyword.Scorer, visible []chunk) (isLastKept bool) {
+	scorer, nearest := fitting[0], math.Inf(-1)
 	for _, c := range visible {
 		if cosine, hasWord := k.nearness(scorer, c.version, c.position); hasWord && k.indexed.sees(c.document, c.version, c.position) {
 			nearest = max(nearest, cosine-2*scoreError)
@@ -27,8 +28,8 @@ func (k *ranking) judgeKeptPlace(scorer *keyword.Scorer, visible []chunk) (isLas
 		isLastKept = hasWord && cosine >= nearest
 		isShown = isShown || isLastKept
 	}
-	if !k.report.terms.Upgrades { // the last release keeps no place
-		k.expect(NearestShown, k.event, isShown, "%q for %s lacks a chunk with a word whose cosine is over %f",
+	if !slices.ContainsFunc(fitting, func(s *keyword.Scorer) bool { return !s.BesideVector }) { // the last release keeps no place
+		k.expect(BestMatches, k.event, isShown, "%q for %s lacks a chunk with a word whose cosine is over %f",
 			k.req.GetText(), k.req.GetUser(), nearest)
 	}
 	return isLastKept

@@ -61,7 +61,7 @@ func (s *search) judgeRanking(results []*picketv1.Result, limit int) {
 	if k.isHybrid() && len(visible) > exactUpTo {
 		return
 	}
-	if k.keepsPlace() && k.judgeKeptPlace(fitting[0], visible) {
+	if k.keepsPlace() && k.judgeKeptPlace(fitting, visible) {
 		k.results = results[:len(results)-1]
 	}
 	var better *chunk

@@ -29,7 +29,6 @@ const (
 	Scores
 	WordScores
 	BestMatches
-	NearestShown
 	Counts
 	Sorted
 	Typos
@@ -116,8 +115,7 @@ var rules = [ruleCount]struct {
 	WellFormed:      {promise: "7 full answers", says: "best first, none twice; filter and require_complete hold"},
 	Scores:          {promise: "7 full answers", says: "scores are within 0.02 of exact"},
 	WordScores:      {promise: "7 full answers", says: "scores by words follow from the visible chunks alone"},
-	BestMatches:     {promise: "7 full answers", says: "no indexed match beats a full answer's last result"},
-	NearestShown:    {promise: "7 full answers", says: "a hybrid first page has the nearest chunk with a word"},
+	BestMatches:     {promise: "7 full answers", says: "no indexed match beats a full answer's last result, or is nearer than a kept one"},
 	Counts:          {promise: "7 full answers", says: "counts have all that is indexed, and nothing hidden", optional: true},
 	Sorted:          {promise: "7 full answers", says: "a sort is in order, and skips nothing indexed", optional: true},
 	Typos:           {promise: "7 full answers", says: "corrections follow from the visible chunks alone", optional: true},

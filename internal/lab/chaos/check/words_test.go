@@ -91,7 +91,7 @@ var keywords = []story{
 		s.wait(2 * oldAge)
 		s.search(1, []uint32{3, 0}, byBoth("chunk 3 4"))
 	}},
-	{"a first page without that chunk", breaks(NearestShown), func(s *script) {
+	{"a first page without that chunk", breaks(BestMatches), func(s *script) {
 		s.wait(2 * oldAge)
 		s.search(1, []uint32{3, 4}, byBoth("chunk 3 4"))
 	}},
