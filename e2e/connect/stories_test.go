@@ -147,6 +147,13 @@ func faultsOpenAndDeleteNothing(s *site, c company) {
 	s.share = "absent"
 	fails(`has no share "absent"`)
 	s.share = share
+	c.Stop()
+	fails("can't be reached")
+	c.Resume()
+	var err error
+	s.admin, err = s.domain.Mount(sambatest.Admin, share)
+	require.NoError(t, err)
+	defer s.admin.Close()
 	require.Equal(t, letter, s.served("ana", "b.txt"))
 
 	s.admin.SetRules("private", c.only("ben"))
@@ -174,6 +181,12 @@ func faultsOpenAndDeleteNothing(s *site, c company) {
 	fails("--max-removals 12")
 	s.pass("--max-removals", "12")
 	require.NoDirExists(t, filepath.Join(s.state, "files", "disk"))
+
+	require.NoError(t, s.admin.RemoveAll("private"))
+	require.NoError(t, s.admin.Remove("b.txt"))
+	fails("2 of 2 files are gone")
+	require.Empty(t, s.served("ana", "b.txt"))
+	require.FileExists(t, filepath.Join(s.state, "files", "b.txt"))
 }
 
 func aDenyDoesNotWaitForAConverter(s *site, c company) {
