@@ -68,6 +68,12 @@ func (x *Index) HasText() bool { return x.dictionary != nil }
 // TextSize returns how many bytes the rows take, at the start of the index.
 func (x *Index) TextSize() int { return x.pairsStart }
 
+// TextStretches returns all that AppendFrame and AppendText read of the index's file. The index must have text.
+func (x *Index) TextStretches() [][]byte {
+	f := x.file
+	return [][]byte{f.Array(bodyArray)[:x.TextSize()], f.Array(wordingEndsArray), f.Array(shortsArray), f.Array(startsArray), f.Array(entriesArray)}
+}
+
 // AppendFrame appends the frame that a row was added with, unless the row has no text.
 func (x *Index) AppendFrame(to []byte, row uint32) []byte {
 	if x.dictionary == nil {

@@ -29,13 +29,24 @@ func (f *File) part(i int) []byte { return f.mapped[i*partBytes : min((i+1)*part
 // Keep copies the file into private memory, from its end to its start, for as long as hasRoom is true. It calls rest after
 // each part, and stops if that returns false.
 func (f *File) Keep(hasRoom, rest func() bool) error {
-	return f.KeepStart(len(f.mapped), hasRoom, rest)
+	return f.KeepOnly([][]byte{f.mapped}, hasRoom, rest)
 }
 
-// KeepStart is Keep for about so many bytes at the file's start.
-func (f *File) KeepStart(bytes int, hasRoom, rest func() bool) error {
-	for i := min(len(f.states)-1, bytes/partBytes); i >= f.firstKept; i-- {
-		if f.states[i].Load() != partMapped {
+// partsOf lists, in order, the parts that have any of some stretches of the file's arrays.
+func (f *File) partsOf(stretches [][]byte) (parts []int) {
+	for _, b := range stretches {
+		for at, i := f.offsetOf(b), f.offsetOf(b)/partBytes; len(b) > 0 && i*partBytes < at+len(b); i++ {
+			parts = append(parts, i)
+		}
+	}
+	slices.Sort(parts)
+	return slices.Compact(parts)
+}
+
+// KeepOnly is Keep for some stretches of the file's arrays.
+func (f *File) KeepOnly(stretches [][]byte, hasRoom, rest func() bool) error {
+	for _, i := range slices.Backward(f.partsOf(stretches)) {
+		if i < f.firstKept || f.states[i].Load() != partMapped {
 			continue
 		}
 		if !canCopy || f.Damage() != nil || !hasRoom() {
@@ -147,11 +158,11 @@ func (f *File) IsCopied(b []byte) bool {
 }
 
 // Touch reads the parts that have no copy into the page cache, and counts them as just used. It calls rest as Keep does.
-func (f *File) Touch(rest func() bool) { f.TouchStart(len(f.mapped), rest) }
+func (f *File) Touch(rest func() bool) { f.TouchOnly([][]byte{f.mapped}, rest) }
 
-// TouchStart is Touch for about so many bytes at the file's start.
-func (f *File) TouchStart(bytes int, rest func() bool) {
-	for i := range min(len(f.states), bytes/partBytes+1) {
+// TouchOnly is Touch for some stretches of the file's arrays.
+func (f *File) TouchOnly(stretches [][]byte, rest func() bool) {
+	for _, i := range f.partsOf(stretches) {
 		if f.states[i].Load() != partMapped {
 			continue
 		}

@@ -44,6 +44,18 @@ func readVerified(f *File, start, end int) (read []byte, err error) {
 	return read, err
 }
 
+func TestOnlyThePartsOfSomeStretchesAreKept(t *testing.T) {
+	f, _, _ := openRandom(t, 3*partBytes+1000)
+	array := f.Array(0)
+	start, middle, end := array[:1000], array[partBytes:][:partBytes+1000], array[len(array)-10:]
+	require.NoError(t, f.KeepOnly([][]byte{start, nil, end}, yes, yes))
+	require.True(t, f.IsCopied(start) && f.IsCopied(end))
+	require.Less(t, f.Copied(), 2*partBytes)
+	touched := 0
+	f.TouchOnly([][]byte{start, middle}, func() bool { touched++; return true })
+	require.Equal(t, 2, touched)
+}
+
 func TestAFileIsLockedOnlyWhileThatIsAllowed(t *testing.T) {
 	locked := func() uint64 {
 		self, err := procfs.Self()
