@@ -15,6 +15,10 @@ From the profiles and counters of one reference node, at 700 searches a second, 
 
 Small segments' plans were 3%. A sixth of searches had a second round, but a tenth ask for neighbours. Whether a full node gets huge pages was not recorded; in process 97% of the memory had them.
 
+**One real index process showed another cause,** which that node didn't have, since it had been searched by words first. A node that is searched only by vector copied its texts, but not their dictionary at the file's other end.
+So each word of each passage cost a block's checksum. On one shard of 1.2M typed rows, with eleven passages a call, they took 690 µs and now take 245, and the index's CPU a search went from 1.94 ms to 1.45 (one run each, side by side).
+No benchmark in process had text. A real process of 7.5M plain rows, on two cores with the library and a shard's churn, took 1.45 ms a search while its whole tables were made, and 0.95 after 50 s. It had no guess, being the only shard.
+
 ## How I measured
 
 A throwaway harness around `shard.Search`, as before: 7.5M typed rows without text, now with 1,500 grafts, a segment of new versions, and dead rows. Figures are mean µs of thread CPU for a call,
