@@ -24,12 +24,17 @@ It needs AVX-512, and other processors list the tiles as they did. Thresholds of
 On 400,000 rows at 768 dimensions, against 0.3.1's formula on today's engine, a lone word took 614, 801 before this, and 627 after. All queries took 696 and 725.
 Without a floor, which is the pilot and every call in a cluster of under four shards, it still takes 1,031 against 702, and all queries 935 against 811. Four times the neighbours made that 1,204.
 
+**Samples** searched a term's short list anew for each of a plan's 1,700 runs. Passing along both at once took a call from 326 to 189, and a manager's p99 from 5,250 to 1,430. The other shards wait for that call.
+
 ## What lost
 
 | | with it | without |
 | --- | --: | --: |
 | Neighbours first, down to the pilot's nearest; or 0.07 below it; or as a pilot finds them. Before streaming: two or three words; questions | 1,631 to 1,696; 2,851 to 3,068 | 1,716; 2,770 |
 | The last of those, after streaming | 1,708 | 1,558 |
+| Those and two more, once the engine had tables for popular stripes (a search by vector still took 620 here) | 1,520 to 1,702 | 1,439 |
+| Streaming four distant spans in turn ([patch](hybrid-streams-its-signs.four-streams.patch)) | 1,421; 1,491 | 1,386; 1,384 |
+| Reading 2,048 codes at a time, not 512 | 1,377 | 1,385 |
 | A phrase's pairs before its signs, for as long as they leave few rows | 1,544 | 1,558 |
 | A third more room in the blocks' sums | 1,550 | 1,558 |
 | Cuts higher by 0.5 deviations for five terms or more; going by words under a similarity of 0.16 or 0.33, not 0.25 | within the noise, for auditors | |

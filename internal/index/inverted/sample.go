@@ -134,9 +134,13 @@ func (s *Searcher) AppendTier(
 		}
 		runtime.KeepAlive(touched)
 	}
-	for _, r := range runs {
-		l.plain = plainFrom(l.plain, r.Start)
-		s.sampled = l.appendRun(s.sampled, r)
+	if l.form == plain && len(l.plain) <= postingsPerRun*len(runs) {
+		s.sampled = appendWithin(s.sampled, l.plain, runs)
+	} else {
+		for _, r := range runs {
+			l.plain = plainFrom(l.plain, r.Start)
+			s.sampled = l.appendRun(s.sampled, r)
+		}
 	}
 	kept := len(to)
 	for _, p := range s.sampled { // without a branch on the lot, so that these misses overlap too
@@ -157,6 +161,22 @@ func (s *Searcher) AppendTier(
 	}
 	for _, p := range s.sampled {
 		lots.Verify(segfile.Bytes(x.lots[p.row():][:1]))
+	}
+	return to
+}
+
+// postingsPerRun is how many postings are passed in the time of a search for one run's.
+const postingsPerRun = 16
+
+// appendWithin appends the postings that lie in some runs, but for those that have been erased.
+func appendWithin(to, postings []rowPosting, runs []Run) []rowPosting {
+	for _, p := range postings {
+		for len(runs) > 0 && runs[0].End <= p.row() {
+			runs = runs[1:]
+		}
+		if len(runs) > 0 && runs[0].Start <= p.row() && p.posting() != 0 {
+			to = append(to, p)
+		}
 	}
 	return to
 }
