@@ -181,7 +181,7 @@ func (n *nights) newRules(isFolder bool) string {
 	if n.rand.IntN(4) == 0 || isFolder && n.rand.IntN(4) > 0 {
 		allows = append(allows, fmt.Sprintf("(A;%s;0x1200a9;;;%s)", flags(), pick(n, []string{"S-1-1-0", "S-1-5-11", sambatest.DomainUsers})))
 	}
-	entries := append(denies, allows...)
+	entries := slices.Concat(denies, allows)
 	if isOdd {
 		n.rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	}

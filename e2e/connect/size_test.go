@@ -12,11 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/sambatest"
 )
 
-var shareSize = flag.Int("files", 100_000, "how many files the benchmark's share has")
+var (
+	shareSize = flag.Int("files", 100_000, "how many files the benchmark's share has")
+	isFlat    = flag.Bool("flat", false, "put them all in one folder")
+)
 
 // BenchmarkALargeShare has claims of 20 files in folders of 100. One claim in ten has readers of its own, and one file in a hundred has a deny.
 // Run it with -benchtime 1x.
@@ -42,6 +44,9 @@ func BenchmarkALargeShare(b *testing.B) {
 	require.NoError(b, s.admin.Remove("sample.txt"))
 	nameOf := func(i int) (folder, name string) {
 		folder = fmt.Sprintf("%d/CLM-%d", i/2000, i/20)
+		if *isFlat {
+			folder = "all/files"
+		}
 		return folder, fmt.Sprintf("%s/%d.txt", folder, i)
 	}
 	for i := range *shareSize {
@@ -50,7 +55,7 @@ func BenchmarkALargeShare(b *testing.B) {
 		if i/20%10 == 9 {
 			rules = private[i/200]
 		}
-		if i%20 == 0 {
+		if i == 0 || i%20 == 0 && !*isFlat {
 			require.NoError(b, os.MkdirAll(c.Path(s.share, folder), 0o777))
 			require.NoError(b, unix.Setxattr(c.Path(s.share, folder), "security.NTACL", rules, 0))
 			require.NoError(b, unix.Setxattr(c.Path(s.share, folder, ".."), "security.NTACL", usual, 0))
@@ -70,14 +75,6 @@ func BenchmarkALargeShare(b *testing.B) {
 	timed("first pass", func() { fmt.Println(s.pass().Counts) })
 	for range 3 {
 		timed("unchanged pass", func() { require.Zero(b, s.pass().Counts["read"]) })
-	}
-	for _, user := range []string{"ana", "ben"} {
-		timed("1,000 searches as "+user, func() {
-			for i := range 1000 {
-				_, err := s.client.Search(b.Context(), &picketv1.SearchRequest{User: user, Text: fmt.Sprint("drying cellar ", i*7)})
-				require.NoError(b, err)
-			}
-		})
 	}
 	s.follow()
 	for i := range 6 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"strings"
 	"sync"
@@ -121,7 +122,6 @@ func (w *walk) work(ctx context.Context, c *session) (err error) {
 		w.queue, w.busy = w.queue[:len(w.queue)-1], w.busy+1
 		w.mu.Unlock()
 
-		var entries []*filetree.Entry
 		var folders []folder
 		if c == nil {
 			if c, err = w.dial(ctx); err == nil {
@@ -129,8 +129,7 @@ func (w *walk) work(ctx context.Context, c *session) (err error) {
 			}
 		}
 		if err == nil {
-			entries, folders, err = w.read(c, next)
-			w.found(entries)
+			folders, err = w.read(c, next)
 		}
 
 		w.mu.Lock()
@@ -141,17 +140,37 @@ func (w *walk) work(ctx context.Context, c *session) (err error) {
 	return err
 }
 
-// read lists a folder, and then asks for its entries' descriptors, many in one packet.
-func (w *walk) read(c *session, f folder) (entries []*filetree.Entry, folders []folder, _ error) {
-	found, err := c.share.ReadDirPlus(f.Path, parts)
-	if err != nil {
-		why, isOwn := errors.AsType[filetree.Unreadable](c.blame(err))
-		if !isOwn || f.above == nil {
-			return nil, nil, fmt.Errorf("listing %s: %w", path.Join(w.share, f.Path), err)
-		}
-		f.Refused = why
-		return nil, nil, nil
+// read lists a folder, and returns those in it. It tells of a large one piece by piece, so that no closing waits for the rest.
+func (w *walk) read(c *session, f folder) (folders []folder, _ error) {
+	const piece = 1000
+	dir, err := c.share.Open(f.Path)
+	if err == nil {
+		defer dir.Close()
 	}
+	for err == nil {
+		var found []smb2.DirEntryPlus
+		found, err = dir.ReaddirPlus(piece, parts) // it lists, and then asks for many descriptors in each packet
+		entries, more, lost := w.describe(c, f, found)
+		if lost != nil {
+			return nil, lost
+		}
+		folders = append(folders, more...)
+		if len(entries) > 0 {
+			w.found(entries)
+		}
+	}
+	if err == io.EOF { //nolint:errorlint // a wrapped one is a connection's end, and not the folder's
+		return folders, nil
+	}
+	why, isOwn := errors.AsType[filetree.Unreadable](c.blame(err))
+	if !isOwn || f.above == nil {
+		return nil, fmt.Errorf("listing %s: %w", path.Join(w.share, f.Path), err)
+	}
+	f.Refused = why
+	return nil, nil
+}
+
+func (w *walk) describe(c *session, f folder, found []smb2.DirEntryPlus) (entries []*filetree.Entry, folders []folder, _ error) {
 	for _, item := range found {
 		info := item.FileInfo.(*smb2.FileStat)
 		if isPassedOver(info) || !info.IsDir() && !w.wants(info.Name()) {

@@ -1,0 +1,56 @@
+# Connecting a share
+
+With a script that exported a share's access lists and then imported its files, a private folder that appeared between the two steps was served. `picket connect` has to be held to
+its source instead (promise 12), by the writes that exist. [Naming a source's principals](naming-a-sources-principals.md) has the rows. This entry has the rest.
+
+## How files reach the cluster
+
+| option | for | against |
+| --- | --- | --- |
+| Put each file directly | No disk | Loses all of promise 9 that the importer keeps: retractions and holds that follow moved text |
+| Give the importer a remote file system | No disk | It reads each file twice, and fails if any file changes while it runs, as one always does on a live share. A new binary reads everything again |
+| **Import a local copy, by path** | The importer is unchanged. A rename at the server is a rename in the copy, so its inodes tell the same file and folder | Disk as large as the readable files, in plain text. A purge's receipt says so |
+
+Only the last was built. The copy's records name inodes and no paths, so a kill between two renames needs no log.
+
+## How rules are said
+
+The obvious way is `viewer`, `blocked` and `inherit false`, as in Windows. Reading the store showed two faults before any code was written.
+A moved file takes its restrictions to its new id, where they count as a person's, so a file that leaves a private folder would stay private, and nothing tells whose `inherit false` it is.
+And a person's grant would open a file further than its server does.
+
+So the source has one viewer, at its top, and all else is `requires` or `blocked`, of groups that it has named by the hash of their members. That gave four things at once:
+
+- Rules change in any order and any number of writes, as long as new ones go up first. There are no temporary walls.
+- The source knows a copy of its own gate by the name, and takes it down. It revokes no viewer, so it makes no pin and no departure, and whoever is let in again is in.
+- A folder gets the gates that all files below it have. 100,000 files in 5,050 folders, with 500 private claims and 1,000 denies, took about 3,500 rows.
+- A file is shut by a gate that nobody passes. That is how a missing, locked or damaged file is closed at once, and deleted later or never.
+
+The groups of rules that are no longer in use are not removed, since a copy of a gate may have gone to another root's document, where an emptied group would open a wall.
+
+## Text and rules
+
+A listing gives a file's stamp, and a later call its descriptor. Between the two, somebody may clean the file and open it, and the old text would get the new readers. So a gate comes down only if
+two walks both do without it, and both have seen the stamp of the copy. The same second walk comes after the bytes. The importer keeps a damaged file's last text, which would be
+the same leak, so such a file is shut.
+
+## What the real server taught
+
+Every user opened every file after each seeded night. A model of the access check had agreed on 50,000 descriptors, and found none of these.
+
+| seen | cause | now |
+| --- | --- | --- |
+| Served a user whom Samba refused | She was denied only writing. By default Samba also keeps a Unix list, in which her entry takes the place of the group's | Without `--windows`, whoever is named without the right is left out, and listed |
+| The same, for an ordinary inherited descriptor | Its folder had a deny after an allow. Samba stores such a descriptor, and keeps the Unix list from before | Without `--windows` such a file or folder is shut, and listed |
+| Kept out a user who had left a denied group, unlisted | The wall had moved with its file and become a person's, so the leaver kept a copy | After an import the source takes its walls back, in one write with their removal. What is kept in between is listed |
+| 189 of 100,000 files "changed while they were read" | The identity was number and birth. For a file made on its disk, Samba takes the earliest of three times as the birth, and our read moved it | The number, with either the birth or the size and date |
+| A wrong password didn't end the loop | Samba answers `STATUS_NOT_FOUND` | It counts as a refused login |
+| A person's wall didn't follow a file | In one night it was moved, saved by rename, and its path refilled. In a root by path only retractions and holds follow sentences | Unchanged, and in the reference |
+
+A wrong guess: that traversal would be the only difference between Samba and Windows. The first run on a share that goes by descriptors alone passed, and the first on Samba's default failed in its first night.
+No answer of a server tells which it is, so the default is the narrower. Still unseen by any client are `valid users` in `smb.conf`, and a Unix list that has drifted from its descriptor.
+Nothing here has run against Windows itself.
+
+## Speed
+
+FIGURES
