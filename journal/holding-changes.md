@@ -27,6 +27,9 @@ So the gain is about 3% of a core, or 0.6 ms a search on 60 nodes. **That is 30%
 
 That corpus is 750 times as churned as the reference one. With the chosen times, on two replicas of three, 99% of grants were searchable in 643 ms, and of versions in 461. The bench's probes repeat until they succeed, so by arithmetic they now make about a half more searches.
 
+Puts go at the index's pace, so I timed those too, on eight shards. Putting everything again got through 8,466 documents in 10 s, against 8,457. At 120 versions a second a put's median was 18.7 and 12.7 ms,
+against 13.8 and 10.4 in turn. That may be noise.
+
 **Not taken.**
 
 - **A whole second.** It saves 0.6% more for versions. But puts may run only 1 s ahead of the index, so their rate could no longer grow. For rules it saves next to nothing, since 4,096 grafts then set the pace of ordering.

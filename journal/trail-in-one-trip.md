@@ -57,6 +57,11 @@ So the CPU has moved, and hardly fallen. The three causes were changed together,
 
 **What stands in the way.** The aim of 4 ms is missed on a busy gateway. There the trail now takes the client's own trip and 1 to 2 ms, so it falls only as the gateway's queues do.
 
+Half of a keeper's 0.25 ms a call goes on opening, checking and closing the file, which is 0.1 ms a search. I left it, since that is how it notices a lost file.
+
+**`GetDocument`** has three waits in series: the client's trip, the fence, and the trail. With timers put in, on six starved gateways in three zones, the fence was half of the median, and the fetch behind it added 0.1 ms.
+Its medians on that machine were noise: 14 and 21 ms before, and 15 and 117 after, while the load rose to 350.
+
 ## The trail's index
 
 Indexing a finished segment decoded every entry, which was 17% of a gateway's allocations. It now reads only the names. For twenty results that takes 2.6 to 3.1 µs and no allocation, against 6.0 to 6.5 and 90.
