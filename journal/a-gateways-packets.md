@@ -110,4 +110,4 @@ A trace had seven goroutines on threads at a time, on average, while the process
 Allocating is 0.2 of those, for 380 KB a search. Replies are 30% of that. I didn't reuse their buffers: candidates point into them, and one mistake would show a user another's text.
 
 Even at the least packets, the slope above leaves 2.5 cores. So 6,000 a second needs more gateways, or less work in every one of these rows.
-The p99 was 2.4 times the median in quiet seconds, which is about where the searches with a typo or a stranger's word lie. `surveysOnSuspicion` would spare most of those a round, and its calls would now share writes. A small corpus can't time it.
+The p99 was 2.4 times the median in quiet seconds, which is about where the searches with a typo or a stranger's word lie. [Earlier surveys](surveys-on-suspicion.md) spare most of those a round.

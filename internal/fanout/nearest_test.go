@@ -30,7 +30,7 @@ func TestTheNearestChunkIsFoundBelowHiddenOnes(t *testing.T) {
 				n.scores, n.similarities = []float32{0.9}, []float32{0.8 + own, 0.6 + own, 0.2 + own}
 			})
 			query := &wire.ShardSearchRequest{Limit: 10, Vector: []float32{1}, Keywords: &wire.Keywords{Query: weighedQuery, WantsNearest: true}}
-			found, rounds := s.SearchAfterPilot(s.t.Context(), s.layout, query, token.Pair{}), 0
+			found, rounds := s.AskPilot(s.t.Context(), s.layout, query, token.Pair{}).AskTheRest(s.t.Context()), 0
 			var nearest *Candidate
 			for goOn := true; goOn; rounds++ {
 				nearest = found.Nearest(func(c *Candidate) bool {

@@ -151,7 +151,7 @@ func TestOnlyABusyGatewaySpendsARoundOnAPilot(t *testing.T) {
 			change(nodes, func(n *fakeNode) { n.scores = []float32{0.9, 0.8, 0.7} })
 			s.setBusy(busy)
 			query := &wire.ShardSearchRequest{Limit: 10, Keywords: &wire.Keywords{Query: weighedQuery}}
-			require.True(s.t, s.SearchAfterPilot(s.t.Context(), s.layout, query, token.Pair{}).Complete(0.8))
+			require.True(s.t, s.AskPilot(s.t.Context(), s.layout, query, token.Pair{}).AskTheRest(s.t.Context()).Complete(0.8))
 			change(nodes, func(n *fakeNode) {
 				if require.Len(s.t, n.floors, 1); n.floors[0] > NoMinScore {
 					floored++
@@ -162,13 +162,28 @@ func TestOnlyABusyGatewaySpendsARoundOnAPilot(t *testing.T) {
 	}
 }
 
+func TestOnlyAPilotThatHasAnsweredCanHaveFoundNothing(t *testing.T) {
+	for _, c := range []struct {
+		busy         bool
+		scores       []float32
+		foundNothing bool
+	}{{true, nil, true}, {true, []float32{0.9}, false}, {false, nil, false}} {
+		runScript(t, 20, 1, func(s *script) {
+			change(slices.Concat(s.nodes...), func(n *fakeNode) { n.scores = c.scores })
+			s.setBusy(c.busy)
+			query := &wire.ShardSearchRequest{Limit: 10, Keywords: &wire.Keywords{Query: weighedQuery}}
+			require.Equal(s.t, c.foundNothing, s.AskPilot(s.t.Context(), s.layout, query, token.Pair{}).FoundNothing(), "%+v", c)
+		})
+	}
+}
+
 func TestWordsWithAVectorAlwaysHaveAPilot(t *testing.T) {
 	runScript(t, 20, 1, func(s *script) {
 		nodes, floored := slices.Concat(s.nodes...), 0
 		change(nodes, func(n *fakeNode) { n.scores = []float32{0.9, 0.8, 0.7} })
 		s.setBusy(false)
 		query := &wire.ShardSearchRequest{Limit: 10, Vector: []float32{1}, Keywords: &wire.Keywords{Query: weighedQuery}}
-		require.True(s.t, s.SearchAfterPilot(s.t.Context(), s.layout, query, token.Pair{}).Complete(0.8))
+		require.True(s.t, s.AskPilot(s.t.Context(), s.layout, query, token.Pair{}).AskTheRest(s.t.Context()).Complete(0.8))
 		change(nodes, func(n *fakeNode) {
 			floored += len(slices.DeleteFunc(n.floors, func(f float32) bool { return f == NoMinScore }))
 		})

@@ -56,9 +56,7 @@ func (s *search) begin(ctx context.Context) (err error) {
 	case s.order != nil:
 		err = s.askBy(ctx, s.finder.ask, s.glance()...)
 	case k != nil && k.terms.Identifiers() == 0: // too few chunks have an identifier to give a floor
-		err = s.askBy(ctx, func(ctx context.Context) {
-			s.found = s.Index.SearchAfterPilot(ctx, s.layout, s.forShards(s.hints, s.now), s.indexed)
-		})
+		err = s.askAfterPilot(ctx)
 	case k != nil && k.withVector && k.terms.TakesSimilar():
 		// The chunks that have an identifier usually fill the answer, and then no shard need look for similar vectors.
 		err = s.askBy(ctx, func(ctx context.Context) {
@@ -78,6 +76,16 @@ func (s *search) begin(ctx context.Context) (err error) {
 
 // ask asks for candidates by the weights that the words have.
 func (s *search) ask(ctx context.Context) error { return s.askBy(ctx, s.finder.ask) }
+
+// askAfterPilot asks for words that have no samples. A pilot that finds nothing stands in for an empty one.
+func (s *search) askAfterPilot(ctx context.Context) error {
+	piloted := s.Index.AskPilot(ctx, s.layout, s.forShards(s.hints, s.now), s.indexed)
+	var survey round
+	if isFiltered := len(s.where)+len(s.folders)+len(s.documents) > 0; piloted.FoundNothing() && !isFiltered {
+		survey = s.surveyEarly(nil)
+	}
+	return s.askBy(ctx, func(ctx context.Context) { s.found = piloted.AskTheRest(ctx) }, survey...)
+}
 
 // askBy gets candidates, and in the same round the documents to count.
 func (s *search) askBy(ctx context.Context, ask func(context.Context), others ...func(context.Context) error) error {

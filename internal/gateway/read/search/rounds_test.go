@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,10 +67,10 @@ func TestEachKindOfSearchKeepsToItsRounds(t *testing.T) {
 		{"a count", &request{Text: "hail cellar", Count: true}, "Begin**", "Begin**", ""},
 		{"context", &request{Text: "hail cellar", Context: 1}, "Begin** Open*", "Begin** Open*", ""},
 		{"a sort", &request{Text: "hail cellar", Sort: "other:asc", Plain: true}, "Begin* Open*", "Begin* Open*", ""},
-		{"a word that nothing has", &request{Text: "hail zzyzx"}, "Begin** Survey*", "Begin**", ""},
-		{"a typo", &request{Text: "hail celalr"}, "Begin** Survey* Respell*", "Begin** Respell*", "cellar"},
+		{"a word that nothing has", &request{Text: "hail zzyzx"}, "Begin**", "Begin**", ""},
+		{"a typo", &request{Text: "hail celalr"}, "Begin** Respell*", "Begin** Respell*", "cellar"},
 		{"a typo alone", &request{Text: "celalr"}, "Begin* Survey* Respell*", "Begin* Survey* Respell*", "cellar"},
-		{"two typos", &request{Text: "hial celalr"}, "Begin** Survey* Respell*", "Begin** Respell*", "hail cellar"},
+		{"two typos", &request{Text: "hial celalr"}, "Begin** Respell*", "Begin** Respell*", "hail cellar"},
 	} {
 		for seesMuch, want := range map[bool]string{true: c.seesMuch, false: c.seesLittle} {
 			runScript(t, func(s *script) {
@@ -86,6 +87,32 @@ func TestEachKindOfSearchKeepsToItsRounds(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A slice lacks two words, of which one is only rare.
+func TestAPackedGatewaySurveysOnlyOnceItMust(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.putClaims(true)
+		pack := func() {
+			var crowd sync.WaitGroup
+			for range 300 {
+				crowd.Go(func() {
+					s.service.Index.Search(s.t.Context(), s.layout, &wire.ShardSearchRequest{Vector: anyVector, Limit: 1}, pairAt(1))
+				})
+			}
+			crowd.Wait()
+		}
+		early, _ := s.waits(&request{Text: "hail celalr"})
+		pack()
+		late, waits := s.waits(&request{Text: "hail celalr"})
+		require.Equal(t, "Begin** Survey* Respell*", waits)
+		require.Equal(t, whole(early), whole(late))
+
+		pack()
+		calls := s.searches
+		s.waits(&request{Text: "hail cellar"})
+		require.Equal(t, 1+scriptShards, s.searches-calls)
+	})
 }
 
 func TestCallsSideBySideAreOneRoundHoweverLateTheyBegin(t *testing.T) {
@@ -117,9 +144,9 @@ func TestWhoSeesLittleIsRememberedAndChangesNoScore(t *testing.T) {
 		require.Equal(t, whole(first), whole(second))
 
 		s.putClaims(true)
-		first, _ = s.waits(&request{Text: "hail cellar"})
+		first, _ = s.waits(&request{Text: "hail cellar", Plain: true}) // the slice lacks the words, and would bring a survey
 		calls := s.searches
-		second, _ = s.waits(&request{Text: "hail cellar"})
+		second, _ = s.waits(&request{Text: "hail cellar", Plain: true})
 		require.Equal(t, 1+scriptShards, s.searches-calls, "the user now sees much")
 		require.Equal(t, whole(first), whole(second))
 	})
@@ -134,7 +161,7 @@ func TestWitnessesOfOneDocumentAreReadInOneRound(t *testing.T) {
 		s.putClaims(true)
 		resp, waits := s.waits(&request{Text: "hail cillar", Limit: 1})
 		require.ElementsMatch(t, []string{"cellar", "collar"}, resp.Corrections[0].Words)
-		require.Equal(t, "Begin** Survey* Respell*", waits)
+		require.Equal(t, "Begin** Respell*", waits)
 	})
 }
 

@@ -95,15 +95,13 @@ func (s *search) callsOf(of *survey) round {
 	}))
 }
 
-// surveysOnSuspicion would send a survey with the candidates whenever a slice lacks a word, which takes a typo from four rounds to
-// three. It is off since up to 9% of searches have such a word that is only rare, and each would then make twice its calls.
-// Turn it on where gateways have time to spare. See journal/one-loop.md.
-const surveysOnSuspicion = false
-
-// surveyEarly returns the calls of a survey to make with the candidates, if the samples show that it will be needed.
+// surveyEarly returns the calls of a survey to make with the candidates, if the samples lack a word. That spares a typo a round.
+// Unless the samples are of everything, about half of such words are only rare, so a packed gateway waits to know.
+// See journal/surveys-on-suspicion.md.
 func (s *search) surveyEarly(samples []keyword.Sample) round {
 	k := s.keywords
-	if !s.seeksTypos() || !surveysOnSuspicion && !k.sampling.IsOfAll() {
+	isSure := k.sampling != nil && k.sampling.IsOfAll()
+	if !s.seeksTypos() || !isSure && s.Index.IsPacked() {
 		return nil
 	}
 	suspects := k.terms.Unsampled(k.text.words, samples)
