@@ -183,6 +183,20 @@ func TestHostsThatAreSlowForAWhileCauseNoRefusal(t *testing.T) {
 	})
 }
 
+// A zone is lost. Everything waits for an election, and two gateways then have the load of three.
+func TestTheLossOfAGatewayCausesNoRefusal(t *testing.T) {
+	simulateSite(t, func(t *testing.T, s *site) {
+		var o outcome
+		s.offer(&o, 0.5, 2)
+		s.requests.Wait()
+		s.lanes = s.lanes[:2]
+		s.shard.stall(time.Duration(s.random.IntN(1500)) * time.Millisecond)
+		s.offer(&o, 0.5, 5)
+		s.requests.Wait()
+		require.Zero(t, o.refused)
+	})
+}
+
 func TestAColdStartCausesNoRefusal(t *testing.T) {
 	simulateSite(t, func(t *testing.T, s *site) {
 		var o outcome

@@ -25,9 +25,10 @@ const (
 	aimedTime, mostSkew = 58 * time.Millisecond, 1.3
 	// A narrow window allows leastQueueing however long the rest takes.
 	leastQueueing = 20 * time.Millisecond
-	// Answers are late at lateBy times what is allowed. A stall makes one or two rounds so, and not lateRounds in a row.
+	// A round is late if even its quickest fifth took longer than is allowed, since noise spares some requests. A stall
+	// makes one or two rounds late, and not lateRounds in a row.
 	lateBy, lateRounds = 1.25, 4
-	// A narrow window keeps keptRate of the full rate until answers are late, and leastRate of the first at any cost.
+	// A narrow window keeps keptRate of the full rate up to lateBy times the time allowed, and leastRate of the first at any cost.
 	// Gateways measure those at different moments, so they may add up to more than the cluster can do.
 	keptRate, leastRate = 0.92, 0.58
 	// Each narrow window gets the same increment, so those of different gateways come to be equal.
@@ -138,7 +139,7 @@ func (w *window) measureTimes(lasted time.Duration) {
 		w.healthy += partOf(longSpan, lasted) * (mean - w.healthy)
 	}
 	w.late++
-	if median <= lateBy*w.allowed {
+	if w.times[len(w.times)/5].Seconds() <= w.allowed {
 		w.late = 0
 	}
 }
