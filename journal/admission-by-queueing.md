@@ -1,5 +1,7 @@
 # Admitting searches by how long they queue
 
+**Outdated:** [patient admission](patient-admission.md) has replaced how the window is sized, and when it narrows.
+
 **Problem.** Shards shed different searches long before any gateway had the 768 reads under way that [its regulator](overload-window.md) waited for. An answer needs all shards, so
 a fifth more than capacity gave no answers, and it didn't recover. Calls that moved from a silent replica were outside the budget of hedges, so a slow link doubled them.
 

@@ -1,5 +1,7 @@
 # A burst that fills a gateway's own processors
 
+**Partly outdated:** the gate now applies [only during a surge](patient-admission.md), and eight requests stand ready.
+
 **Problem.** `picket bench --client plain --event burst` got 0.11 of capacity, and didn't recover. With the driver on two cores of its own and the gateway on one, it got 0.13: the driver used 1.1 cores, the index 0.3,
 and the gateway all of its one. So the gateway was full, for three reasons.
 

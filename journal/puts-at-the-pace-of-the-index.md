@@ -27,7 +27,12 @@ All on five cores of a busy machine, which the driver shares, so times are rough
 | slowest new version to become searchable, s | 1.2 | 1.0 | 1.5 |
 | p99 of a search meanwhile, ms | 911 | 845 | 2,068 |
 
-An earlier pair of runs, before searches had one plan for their rounds, had 0 and 3 partial answers. I did not find their cause, and could not make it happen again.
+An earlier pair of runs, before searches had one plan for their rounds, had 0 and 3 partial answers. Their cause was not recorded. A build that logs why an answer is partial later showed two, on 20,000 chunks:
+
+- **The mirror had 100 ms to reach what a shard had seen.** A shard can apply a large put before any fence covers it. On starved cores, all 36 partial answers of two runs were this. It now has a second.
+  Eight runs that were not starved had none of these, with either limit, so only a test on a fake clock shows the mend.
+- **A search waits 2 s for a shard to index a title that was cleared,** and that is queued behind the re-index. With the version store's replicas paused in turn for up to 400 ms, the shard fell
+  1.5 to 3.8 s behind, and one run in four had 6 such answers. I expect that this wait is also the p99 of 1 to 2 s. It is open: a shard would have to index titles out of order.
 
 **Flows.** With one flow for a credential, its single puts would wait behind its own storm. The regulator, with the puts of retracted documents set apart, took the median of other puts from 1,464 ms to 25,
 but left their p99 at 3.2 s, since some of those were of retracted documents too. Setting apart single documents took it to 94 ms. With `--event reissue-storm --pause index-0-0`, no search failed in three runs.

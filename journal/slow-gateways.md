@@ -24,7 +24,9 @@ after about 5.6 s and back 4.6 s after the end. Shards made 2.6 searches for eac
 A store's replica adds twice its lateness to its time for a sync, and the comparison of disks does the rest.
 
 **At full size five of six idle gateways stepped aside.** The share was of the time that a host wanted, and an idle one wants about a core, of which 30 to 70% went in waking it. It is now a share of all the host's time.
-One gateway still left now and then, at 48%, which is as meant. But `picket status` then exits with 1, which stops a rolling restart's loop and `picket bench` for as long as that host is starved. That is open.
+One gateway still left now and then, at 48%, which is as meant. But `picket status` then exited with 1, which stopped a rolling restart's loop and `picket bench` for as long as that host was starved.
+It now only warns, of that and of a store's starved host: such a gateway's answers are whole, and it returns when another stops. A gateway that lacks a shard still fails it, since stopping its peer
+would make answers partial, and so does a store's slow disk, which may be about to fail.
 
 **Not covered.** Slow links are tested only on a fake clock. If only one node lies outside a gateway's zone, it is the one keeper that counts, and its slowness is the gateway's too.
 

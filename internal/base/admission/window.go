@@ -136,6 +136,9 @@ func (w *window) measureTimes(lasted time.Duration) {
 		w.allowedForNoise(mean-w.queueing[len(w.queueing)/10].Seconds()))
 	w.usual += partOf(shortSpan, lasted) * (min(mean, 2*max(w.usual, w.allowed)) - w.usual)
 	if !w.isNarrow && !w.isSurging {
+		if w.began.Sub(w.opened) > coldFor { // a burst's first rounds come before it is known as one
+			mean = min(mean, lateBy*w.healthy+leastQueueing.Seconds()/4)
+		}
 		w.healthy += partOf(longSpan, lasted) * (mean - w.healthy)
 	}
 	w.late++
