@@ -33,6 +33,8 @@ On a seed that nothing was tuned to, once the tables are made. **In process, on 
 | with the library | 766; 742; 776 | 677; 656; 686 |
 | of which staff; managers; auditors (the first run) | 691; 855; 801 | 569; **894**; 757 |
 | without | 486; 444 | 449; 407 |
+| uniform vectors, with the library | 1,620; 1,737; 1,608 | 1,409; 1,455; 1,347 |
+| of which auditors | 2,500; 2,709; 2,506 | **2,661; 2,756; 2,520** |
 | seconds until the tables are made, with searches arriving | 29 | 14 |
 
 Against a scan in row order, staff had a recall of 0.994, managers 0.991 and auditors 0.988. The exam's worst kind of question has 0.973 with such tables.
