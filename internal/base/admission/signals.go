@@ -19,8 +19,6 @@ func (s *durations) add(took, limit time.Duration) {
 	s.sum += min(took, limit)
 }
 
-func (s *durations) mean() time.Duration { return s.sum / time.Duration(max(s.count, 1)) }
-
 // schedulerWaits reads how long goroutines have been runnable before they ran. That includes
 // the kernel's delay in waking a thread, so it also sees other processes on the same cores.
 type schedulerWaits struct {
