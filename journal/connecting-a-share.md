@@ -53,4 +53,26 @@ Nothing here has run against Windows itself.
 
 ## Speed
 
-FIGURES
+The server, the connector and a cluster of four nodes shared four cores of a busy machine. The times are in [the reference](../docs/reference/connect.md#figures).
+
+**The walk is the bound.** The library has no change notification, and no way to send another request, so every pass asks for every descriptor. That is three requests for a file, sent many to a packet over eight connections.
+Samba spends about 0.24 ms of CPU on them, so 100,000 files need 6 s of these four cores. A walk took 10 to 11 s. Samba's time of change doesn't move with a descriptor, so no file can be skipped by its stamp.
+
+| change | gain by itself |
+| --- | --- |
+| Remember a digest of the copy, the options and the cluster's records, and skip an import that could change nothing | An unchanged `--once` pass: 21.7 to 23.1 s before, and 13.2 to 16.5 s after |
+| Write a file's new gates during the walk, and a large folder's after each 1,000 files | The worst case is one walk and one pause, and not two walks and a pause. Only the later form was timed |
+| Walk again while files are read and imported | A deny doesn't wait out a first pass. Those walks take much of the four cores, and so lengthen it |
+
+A deny within 5 s needs change notification, which means a change to the library or a second one. That would also spare the server, which a running connector keeps busy for two thirds of the time.
+Next in line is the import: any edit costs a second walk, and a listing of all the cluster's permissions.
+
+Do gates slow a search? The same 100,000 documents were loaded with `viewer` and `inherit false`, and with `requires`, and searched in turn: three rounds, two users, medians of 60.
+
+| search | viewers | gates |
+| --- | --- | --- |
+| a rare word | 1.8 to 4.0 ms | 1.5 to 3.8 ms |
+| by vector | 1.9 to 3.6 ms | 2.8 to 4.0 ms |
+| hybrid, with words that every document has | 40 to 47 ms | 39 to 50 ms |
+
+By vector the gates were slower in five of six pairs, by up to 1.2 ms. That was with 500 private folders, and has not been tried with a million.
