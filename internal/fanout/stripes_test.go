@@ -47,6 +47,18 @@ func TestEachReplicaSearchesOneStripeOfACostlySearch(t *testing.T) {
 	})
 }
 
+func TestAJoinedListThatIsCutOffIsToppedUp(t *testing.T) {
+	runScript(t, 20, 3, func(s *script) {
+		s.makeCostly(0.1)
+		var best []float32
+		for i := range 100 {
+			best = append(best, 0.9-float32(i)/1000)
+		}
+		change(s.nodes[7], func(n *fakeNode) { n.scores = best })
+		require.Equal(s.t, best, s.answer(s.searchWithPilot(100), 100, noneHidden))
+	})
+}
+
 func TestAShardWhoseReplicasDifferIsSearchedWholeForAWhile(t *testing.T) {
 	runScript(t, 20, 3, func(s *script) {
 		s.makeCostly(0.4, 0.3, 0.2, 0.1)

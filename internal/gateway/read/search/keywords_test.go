@@ -48,9 +48,8 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 			if len(req.Vector) > 0 {
 				c.Similarity = n.states[n.indexed][doc].scores[chunk]
 				c.Score = scorer.Fuse(points, c.Similarity)
-				isNearer := c.Similarity >= req.NearestFloor && (resp.Nearest == nil || c.Similarity > resp.Nearest.Similarity)
-				if ok && k.WantsNearest && isNearer && scorer.HasWordInTextOf(r) && n.wantsChunk(req, doc, chunk) {
-					resp.Nearest = c
+				if ok && scorer.HasWordInTextOf(r) {
+					n.offerNearest(req, resp, c)
 				}
 				ok = (ok || c.Similarity >= k.MinSimilarity) && c.Score >= req.Floor
 			}

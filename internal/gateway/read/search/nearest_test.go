@@ -81,3 +81,11 @@ func TestTheNearestChunkCountsAgainstItsDocumentsCap(t *testing.T) {
 		require.Len(t, found, 9)
 	})
 }
+
+// offerNearest takes a match whose text has a word.
+func (n fakeShard) offerNearest(req *wire.ShardSearchRequest, resp *wire.ShardSearchResponse, c *wire.Candidate) {
+	isNearer := c.Similarity >= req.NearestFloor && (resp.Nearest == nil || c.Similarity > resp.Nearest.Similarity)
+	if req.Keywords.WantsNearest && isNearer && n.wantsChunk(req, c.Document, c.Chunk) {
+		resp.Nearest = c
+	}
+}
