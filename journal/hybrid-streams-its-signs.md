@@ -26,6 +26,15 @@ Without a floor, which is the pilot and every call in a cluster of under four sh
 
 **Samples** searched a term's short list anew for each of a plan's 1,700 runs. Passing along both at once took a call from 326 to 189, and a manager's p99 from 5,250 to 1,430. The other shards wait for that call.
 
+**All together,** with the kept place and the vector engine's own gains, against 8a7d4d78: `BenchmarkHybrid` on a fresh seed, one run each, as mean and p99 of the wall time. Striping is not in it.
+
+| | all | auditors | all, without a floor | auditors, without | all, by words alone (unchanged) |
+| --- | --- | --- | --- | --- | --- |
+| with the library, before | 1,774; 10,529 | 4,376; 53,847 | 3,036; 17,171 | 8,994; 115,002 | 537 |
+| after | 1,616; 8,162 | 4,080; 33,760 | 2,527; 11,706 | 5,770; 42,319 | 520 |
+| without it, before | 952; 7,936 | 4,887; 67,254 | 1,739; 15,062 | 10,411; 114,467 | 286 |
+| after | 736; 5,771 | 3,830; 40,257 | 1,236; 8,371 | 5,510; 39,295 | 272 |
+
 ## What lost
 
 | | with it | without |

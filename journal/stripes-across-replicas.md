@@ -27,7 +27,10 @@ Thread CPU in ms for 600 hybrid searches by auditors, on 7.5M rows. The floor is
 | 4 ms, and one contiguous third of the rows | 1.4 | 8.1 | 12.2 |
 
 So three replicas do about 12% more in all, in a third of the time, and a short pilot costs little. But a striped search makes 60 calls, and the gateways are the scarcest CPU. By the pilots' times, 4 ms would stripe
-over a tenth of hybrid searches. **The limit is now 6 ms,** which I expect to stripe about one in twenty.
+over a tenth of hybrid searches. **The limit is now 6 ms.** Of 2,500 pilots, 72 took longer with a vector, and 8 by words alone.
+
+**A wrong start.** I first went by the time alone. But a busy host holds cheap pilots up too, and to triple their calls then would feed an overload. So the pilot must also have done eight of the stretches of work after which a search
+yields. Over nine in ten of the truly costly ones had done that in their 6 ms, and under one in ten of those that take 1 to 2 ms ever do.
 
 **Checked** by chaos and the bench, on a build that striped about every other search from 64 rows on. There was no violation, with 425 shards' replies joined and 635 that didn't fit together.
 Such small segments differ between replicas far more often than large ones. **It has not been timed on a cluster.**

@@ -32,7 +32,7 @@ func newMetrics(g *gateway) *metrics {
 	}
 	with.NewCounterFunc(opts("hedges_total", "Calls sent to a second replica because the first was slow."),
 		func() float64 { return float64(g.Index.Hedges.Load()) })
-	with.NewCounterFunc(opts("shared_searches_total", "Wide searches by vector that several replicas of a shard have shared."),
+	with.NewCounterFunc(opts("shared_searches_total", "Costly searches that several replicas of a shard have shared."),
 		func() float64 { return float64(g.Index.SharedSearches.Load()) })
 	with.NewCounterFunc(opts("fetch_rounds_total", "Further rounds to the index, only for text."),
 		func() float64 { return float64(g.Index.FetchRounds.Load()) })

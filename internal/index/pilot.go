@@ -14,6 +14,10 @@ import (
 // one, which every other shard pays for. One that takes longer is also striped across replicas. journal/stripes-across-replicas.md has the figures.
 const pilotTime = 6 * time.Millisecond
 
+// costlyYields tells a costly search from one that a busy host has held up, which must not triple its calls. A search yields after
+// each stretch of its work, however long that took.
+const costlyYields = 8
+
 // sample draws a request's samples. If they settle the weights of its pilot's query, it makes that search too.
 // The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
 func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
@@ -40,7 +44,7 @@ func (w *worker) searchAsPilot(s *shard.Shard, req *wire.ShardSearchRequest, f *
 	turn := &timedTurn{turn: w.turn, until: w.turn.worked() + pilotTime}
 	found := s.Find(req, turn)
 	if f.set(found, req.Passages); turn.expired {
-		f.wantsStripes = found.MayStripe
+		f.wantsStripes = found.MayStripe && turn.isCostly()
 		f.withText, f.nearestHasText, f.ceiling = nil, false, math.MaxFloat32
 	}
 }
@@ -62,12 +66,20 @@ type timedTurn struct {
 	*turn
 	until   time.Duration
 	expired bool
+	// yields counts those before it expired.
+	yields int
 }
 
 func (t *timedTurn) Yield() bool {
 	t.expired = t.expired || t.worked() > t.until
-	return !t.expired && t.turn.Yield()
+	if t.expired {
+		return false
+	}
+	t.yields++
+	return t.turn.Yield()
 }
+
+func (t *timedTurn) isCostly() bool { return t.yields >= costlyYields }
 
 // worked returns the time of the call's turns so far.
 func (t *turn) worked() time.Duration { return t.call.worked + time.Since(t.began) }

@@ -20,6 +20,21 @@ func TestAPilotStopsOnceItHasWorkedItsTime(t *testing.T) {
 	require.NoError(t, timed.err(), "it still replies")
 }
 
+func TestAPilotThatWasOnlyHeldUpIsNotCostly(t *testing.T) {
+	for yields, isCostly := range map[int]bool{1: false, costlyYields: true} {
+		c := &call{}
+		timed := &timedTurn{turn: &turn{call: c, began: time.Now().Add(time.Hour)}, until: pilotTime}
+		for range yields {
+			require.True(t, timed.Yield())
+		}
+		c.worked = 2 * time.Hour
+		for range costlyYields {
+			require.False(t, timed.Yield())
+		}
+		require.Equal(t, isCostly, timed.isCostly())
+	}
+}
+
 func TestABriefFetchHasEachLabelOnce(t *testing.T) {
 	w, name := newWorld(t), shard0[0]
 	blob := sealer.Encode(7, &picketv1.Document{Id: "a", Title: "Title", Chunks: []*picketv1.Chunk{{Text: "one"}, {Text: "two"}}})
