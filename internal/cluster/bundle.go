@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,25 +26,49 @@ func (c *Config) Bundle(dir string, nodes []Node, admin bool) error {
 	return writeSecret(filepath.Join(dir, configFile), config)
 }
 
+// BundleFiles returns what Bundle would write for one node, by the files' paths.
+func (c *Config) BundleFiles(node Node) (map[string][]byte, error) {
+	files, err := c.readKeys([]Node{node}, false)
+	if err != nil {
+		return nil, err
+	}
+	files[configFile], err = c.encode(c.changesChecksum())
+	return files, err
+}
+
 // CopyKeys writes a bundle's keys, over any that it has.
 func (c *Config) CopyKeys(dir string, nodes []Node, admin bool) error {
-	for _, name := range c.keysNeeded(nodes, admin) {
-		data, err := os.ReadFile(c.keyPath(name))
-		if err != nil {
-			return err
-		}
-		if err := writeSecret(filepath.Join(dir, keysDir, name), data); err != nil {
-			return err
-		}
-	}
-	if admin || !slices.ContainsFunc(nodes, func(node Node) bool { return node.Role == Gateway }) {
-		return nil
-	}
-	hash, err := c.AdminKeyHash()
+	files, err := c.readKeys(nodes, admin)
 	if err != nil {
 		return err
 	}
-	return writeSecret(filepath.Join(dir, keysDir, adminHashFile), []byte(encodeSecrets(hash)))
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		if err := writeSecret(filepath.Join(dir, path), files[path]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readKeys returns a bundle's keys, by their paths in it.
+func (c *Config) readKeys(nodes []Node, admin bool) (map[string][]byte, error) {
+	files := map[string][]byte{}
+	for _, name := range c.keysNeeded(nodes, admin) {
+		data, err := os.ReadFile(c.keyPath(name))
+		if err != nil {
+			return nil, err
+		}
+		files[filepath.Join(keysDir, name)] = data
+	}
+	if admin || !slices.ContainsFunc(nodes, func(node Node) bool { return node.Role == Gateway }) {
+		return files, nil
+	}
+	hash, err := c.AdminKeyHash()
+	if err != nil {
+		return nil, err
+	}
+	files[filepath.Join(keysDir, adminHashFile)] = []byte(encodeSecrets(hash))
+	return files, nil
 }
 
 // HasKeysOf reports whether the directory is meant to run a node. Any other
