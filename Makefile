@@ -16,7 +16,7 @@ NEEDED_RELEASES := $(foreach release,$(EARLIER_RELEASES),$(if $(shell grep -rlw 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test s3 connect race race-build race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
+.PHONY: build test s3 connect kubernetes race race-build race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -35,6 +35,14 @@ s3: bin/seaweedfs
 connect:
 	printf '%s\n' '-skip AShare/nights ./e2e/connect/... ./internal/lab/sambatest' '-run /nights/windows ./e2e/connect' '-run /nights/unix ./e2e/connect' | \
 		xargs -L 1 -P 3 go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -"
+
+# Installs the chart on a real control plane, and runs its pods as processes. It needs root, iproute2 and micromamba.
+kubernetes: bin/kubernetes
+	PATH="$(CURDIR)/bin/kubernetes/bin:$$PATH" go test -count 1 -tags kubernetes ./e2e/kubernetes
+
+bin/kubernetes:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge \
+		kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
 
 bin/seaweedfs:
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge seaweedfs
