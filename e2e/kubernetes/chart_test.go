@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -116,23 +115,17 @@ func (s *site) upgrade() {
 // A zone's machines are drained, and their pods find no other for a while.
 func (s *site) drain() {
 	s.underLoad(func(l *load) {
-		held := make(chan struct{})
-		release := sync.OnceFunc(func() { close(held) })
-		defer release()
-		defer s.mayStart.Store(s.mayStart.Swap(new(func() { <-held })))
-		for _, role := range cluster.Roles {
-			rig.Eventually(s.t, "the budget allows one eviction", func() bool { return s.api.evict(string(role)+"-a-0") == nil })
-			require.ErrorContains(s.t, s.api.evict(string(role)+"-b-0"), "disruption budget")
-		}
-		rig.Eventually(s.t, "the four have stopped", func() bool {
-			pods, err := s.api.pods("picket/node")
-			return err == nil && len(slices.DeleteFunc(pods, func(p pod) bool { return p.Status.Phase != "Pending" })) == 4
+		s.withoutPods(4, func() {
+			for _, role := range cluster.Roles {
+				rig.Eventually(s.t, "the budget allows one eviction", func() bool { return s.api.evict(string(role)+"-a-0") == nil })
+				require.ErrorContains(s.t, s.api.evict(string(role)+"-b-0"), "disruption budget")
+			}
+		}, func() {
+			l.awaitRound()
+			for _, role := range cluster.Roles {
+				require.ErrorContains(s.t, s.api.evict(string(role)+"-c-0"), "disruption budget")
+			}
 		})
-		l.awaitRound()
-		for _, role := range cluster.Roles {
-			require.ErrorContains(s.t, s.api.evict(string(role)+"-c-0"), "disruption budget")
-		}
-		release()
 		s.nodePods(12)
 	})
 }
@@ -141,7 +134,9 @@ func (s *site) drain() {
 func (s *site) deleteAll(flags ...string) {
 	l := s.dial()
 	require.NoError(s.t, l.round())
-	run(s.t, "", "kubectl", append([]string{"delete", "pods", "--selector", "picket/node", "--wait=false"}, flags...)...)
+	s.withoutPods(12, func() {
+		run(s.t, "", "kubectl", append([]string{"delete", "pods", "--selector", "picket/node", "--wait=false"}, flags...)...)
+	}, func() {})
 	s.nodePods(12)
 	s.picket("status", "--wait", "1m")
 	require.NoError(s.t, l.checkRevoked())

@@ -47,11 +47,11 @@ func startControlPlane(t *testing.T) *controlPlane {
 		log, err := os.Create(filepath.Join(dir, program+".log"))
 		require.NoError(t, err)
 		defer log.Close()
-		cmd := exec.CommandContext(t.Context(), program, args...)
+		cmd := exec.Command(program, args...)
 		cmd.Stdout, cmd.Stderr = log, log
 		require.NoError(t, cmd.Start())
 		showIfFailed(t, log.Name())
-		t.Cleanup(func() { _ = cmd.Wait() })
+		t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() }) // after the kubelet has stopped
 	}
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	require.NoError(t, err)

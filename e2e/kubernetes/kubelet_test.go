@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"golang.org/x/time/rate"
 
 	"larkmoor.example/picket/internal/base/clock"
 )
@@ -32,6 +33,8 @@ type kubelet struct {
 	mayStart atomic.Pointer[func()]
 	// lostZone is where no pod runs, and none is reported on.
 	lostZone atomic.Value
+	// turns has a mutex for each name, since a pod's volume is free only once its predecessor has ended.
+	turns sync.Map
 }
 
 func startKubelet(t *testing.T, api *controlPlane) *kubelet {
@@ -45,7 +48,7 @@ func startKubelet(t *testing.T, api *controlPlane) *kubelet {
 
 func (k *kubelet) watch(running *sync.WaitGroup) {
 	sandboxes := map[string]*sandbox{}
-	for clock.Sleep(k.t.Context(), 50*time.Millisecond) {
+	for clock.Sleep(k.t.Context(), 150*time.Millisecond) {
 		pods, err := k.api.pods("")
 		if !assert.NoError(k.t, err) {
 			return
@@ -94,6 +97,9 @@ func (s *sandbox) path(names ...string) string {
 
 // live runs the pod until it is deleted, or kills it when ctx ends. It restarts nothing: no node should need that.
 func (s *sandbox) live(ctx context.Context) error {
+	turn, _ := s.turns.LoadOrStore(s.pod.Metadata.Name, new(sync.Mutex))
+	turn.(*sync.Mutex).Lock()
+	defer turn.(*sync.Mutex).Unlock()
 	(*s.mayStart.Load())()
 	if ctx.Err() != nil {
 		return nil
@@ -146,9 +152,9 @@ func (s *sandbox) runContainer(ctx context.Context, network string) (code int, e
 		exited()
 	}()
 	s.report("Running", "False", `{"running": {}}`)
-	isReady, began := false, time.Now()
+	isReady, began, refresh := false, time.Now(), rate.Sometimes{Interval: 2 * time.Second}
 	for !s.isDeleted.Load() && clock.Sleep(running, 100*time.Millisecond) {
-		err = errors.Join(err, s.project())
+		refresh.Do(func() { err = errors.Join(err, s.project()) })
 		if !isReady && s.passes(spec.ReadinessProbe, began) && s.passes(spec.LivenessProbe, began) {
 			isReady = true
 			s.report("Running", "True", `{"running": {}}`)
@@ -209,12 +215,12 @@ func (s *sandbox) command(ctx context.Context, network string) (*exec.Cmd, error
 // project brings the volumes of Secrets and ConfigMaps up to date.
 func (s *sandbox) project() error {
 	for _, v := range s.pod.Spec.Volumes {
-		if p := s.projections[v.Name]; p != nil && s.t.Context().Err() == nil {
+		if p := s.projections[v.Name]; p != nil {
 			files, mode, err := s.api.filesOf(v)
 			if err == nil {
 				err = p.update(files, mode)
 			}
-			if err != nil && s.t.Context().Err() == nil {
+			if err != nil {
 				return err
 			}
 		}

@@ -41,7 +41,7 @@ func serveDNS(t *testing.T, api *controlPlane) {
 	var names atomic.Value
 	names.Store(map[string]netip.Addr{})
 	go func() {
-		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+		for ; t.Context().Err() == nil; time.Sleep(200 * time.Millisecond) {
 			if published, err := api.publishedNames(); err == nil {
 				time.AfterFunc(*dnsLag, func() { names.Store(published) })
 			}

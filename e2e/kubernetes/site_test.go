@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,6 +93,20 @@ func (s *site) nodePods(count int) (pods []pod) {
 		return len(pods) == count && !slices.ContainsFunc(pods, func(p pod) bool { return !p.isReady() })
 	})
 	return pods
+}
+
+// withoutPods ends some pods, and lets no successor start until so many are waiting and meanwhile has returned.
+func (s *site) withoutPods(count int64, end, meanwhile func()) {
+	var waiting atomic.Int64
+	released := make(chan struct{})
+	defer close(released)
+	defer s.mayStart.Store(s.mayStart.Swap(new(func() {
+		waiting.Add(1)
+		<-released
+	})))
+	end()
+	rig.Eventually(s.t, "the pods have ended", func() bool { return waiting.Load() == count })
+	meanwhile()
 }
 
 func (s *site) read(names ...string) string {
