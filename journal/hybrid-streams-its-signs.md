@@ -45,6 +45,8 @@ Without a floor, which is the pilot and every call in a cluster of under four sh
 | Streaming four distant spans in turn ([patch](hybrid-streams-its-signs.four-streams.patch)) | 1,421; 1,491 | 1,386; 1,384 |
 | Reading 2,048 codes at a time, not 512 | 1,377 | 1,385 |
 | A phrase's pairs before its signs, for as long as they leave few rows | 1,544 | 1,558 |
+| For auditors' phrases by words: pairs before dense terms; touching the pairs first; fewer rounds | 2,256 to 2,353 | 2,306; 2,583 |
+| For those with a vector: going by words under a similarity of 0.35 or 0.44 | 9,228; 9,391 | 9,014; 10,080 |
 | A third more room in the blocks' sums | 1,550 | 1,558 |
 | Cuts higher by 0.5 deviations for five terms or more; going by words under a similarity of 0.16 or 0.33, not 0.25 | within the noise, for auditors | |
 
@@ -53,3 +55,6 @@ Without a floor, which is the pilot and every call in a cluster of under four sh
 A call takes about 1,400, against 660 by vector and 400 by words. It must now do what both of those do: a common word's nearest chunk is a search by vector. So their sum, less one plan, is about 940.
 The profile is flat: streaming 23%, which is at the memory's speed, and fetching scattered tiles 11%, planning 12%, the blocks' bounds 10%, codes 9%, and blocks that go by words 10%.
 **The second halving needs a search by vector that doesn't read every visible row's signs,** for users who see a sixth. Plans are not kept between searches, and bounds are not bundled: together those are at most a fifth.
+
+An auditor's phrase of common words that hardly occurs still takes up to 29 ms by words and 43 with a vector, before [striping](stripes-across-replicas.md). It reads every group's pairs and postings, and up to 50,000 wordings.
+A row's 512 bits for pairs pass a quarter of wrong pairs. More bits would need a new format of postings, and memory that a node lacks.
