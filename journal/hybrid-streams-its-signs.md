@@ -58,3 +58,6 @@ The profile is flat: streaming 23%, which is at the memory's speed, and fetching
 
 An auditor's phrase of common words that hardly occurs still takes up to 29 ms by words and 43 with a vector, before [striping](stripes-across-replicas.md). It reads every group's pairs and postings, and up to 50,000 wordings.
 A row's 512 bits for pairs pass a quarter of wrong pairs. More bits would need a new format of postings, and memory that a node lacks.
+
+**At full size it is not enough.** With the library, at 1,000 a second, three nodes' profiles had 1.07 cores busy on average, 83% of it in searches. That is about 2.7 ms a call, or twice what it takes here, and the profile has the same flat shape.
+The index took 60 ms a search in all. So 1,500 a second would take 90 of those 120 cores, which leaves no room for a p99 of 80 ms.
