@@ -95,6 +95,14 @@ The last keeps the promise for every row, since the rest need a higher cosine fr
 - I expected popular tables to halve a member of staff's call. The walk was only 45% of it.
 - Two processes timed side by side showed 4% where turns on one core show 12. One was still making tables.
 
+## At full size
+
+One run each, on the reference cluster with the library and the churn. **The must is missed.** At 1,500 a second a search took the index 21 ms, against 37 before, with a median of 27 ms and a p99 of 136. By three nodes' profiles two thirds of that, or about 14 ms,
+is in the shards' searches. A quarter of those is the plan. Passages fell from 12% of a call to 8%. One node had 72% of its memory in huge pages, and its tiles' share of the time was as in process.
+
+At 3,000 the cluster was overloaded, and 3% failed. That run followed one with words, during which the nodes had given all their tables to the postings, so they made them again at the peak, with a quarter of a core.
+The popular stripes' tables now stay for an hour without demand, at the cost of up to 127 MB of the texts' copies. That has not been timed. Major faults were still 50 to 200 a second while tables grew.
+
 ## What stands in the way
 
 A member of staff reads 17,500 tiles, of which 5,000 are walked, and 2,000 codes. That is 2.4 MB, or 250 µs at the 7 ns a line of that machine, so **the aim of 200 is below the roofline of this design.**

@@ -53,7 +53,7 @@ func worthOfTables(vectors *nearest.Segment) pages.Worth {
 func (s *Shard) dropIdleTables(spare func() int, now time.Time) {
 	s.eachCells(func(_ *segment, vectors *nearest.Segment) {
 		if vectors.FurtherTableBytes() > 0 && !vectors.IsInDemand(now) && spare() <= pages.Margin {
-			vectors.DropTable()
+			vectors.DropIdleTable(now)
 		}
 	})
 }

@@ -63,6 +63,8 @@ func (ts *tableSet) countOf(sc *scope) (n int) {
 	return n
 }
 
+func (ts *tableSet) isWhole(t *table) bool { return t.scope == ts.whole }
+
 func (ts *tableSet) add(t *table) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -144,7 +146,7 @@ func (s *Segment) AddTable(ctx context.Context, idle func() bool) error {
 
 // DropTable frees the further table that saves least for its memory, and returns its bytes, or 0 if there is none.
 func (s *Segment) DropTable() (freed int) {
-	if freed = s.tables.drop(func(t *table) bool { return t.scope == s.tables.whole }); freed > 0 {
+	if freed = s.tables.drop(s.tables.isWhole); freed > 0 {
 		return freed
 	}
 	return s.tables.drop(func(*table) bool { return true })

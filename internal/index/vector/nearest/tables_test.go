@@ -108,7 +108,11 @@ func TestTablesFollowWhatMostUsersSee(t *testing.T) {
 	for _, table := range seg.tables.list {
 		require.False(t, slices.Contains(table.rows, best.Row))
 	}
-	require.Equal(t, whole, seg.DropTable(), "the popular stripes' tables go last")
+	now := time.Unix(0, seg.tables.demand.previous.Load())
+	require.Zero(t, seg.DropIdleTable(now))
+	require.Equal(t, whole, seg.DropIdleTable(now.Add(demandTime)))
+	require.Zero(t, seg.DropIdleTable(now.Add(demandTime)), "the popular stripes' tables go last")
+	require.Positive(t, seg.DropIdleTable(now.Add(popularGrace)))
 }
 
 func TestATableIsGivenUpWhenOtherStripesBecomePopular(t *testing.T) {
