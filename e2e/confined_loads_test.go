@@ -276,3 +276,32 @@ func TestWhatClosesAppliesBesideADepartureThatAKeyMayNotWrite(t *testing.T) {
 		require.NotNil(t, admin.get("di", "marine/hull"))
 	})
 }
+
+// The export has the pins of another feed's rows, and the revocation of a parent that no feed has.
+func TestAConfinedKeyLoadsItsOwnExport(t *testing.T) {
+	withConfinedKey(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		asFeed := func() {
+			rows := changes("doc:marine/a viewer user:bo")
+			rows.Source = "hr"
+			require.NoError(t, errorOf(admin.WritePermissions(admin.ctx(), rows)))
+		}
+		asFeed()
+		admin.permit("doc:marine/a parent folder:marine", "doc:marine/b parent folder:marine", "doc:others viewer user:bo")
+		admin.permit("-doc:marine/a viewer user:bo", "-doc:marine/b parent folder:marine", "-doc:others viewer user:bo")
+		export, err := commandWith(t, c, key, "export").Output()
+		require.NoError(t, err)
+		require.Contains(t, string(export), "doc:marine/a,viewer_pin,user:bo~")
+		require.NotContains(t, string(export), "doc:others")
+
+		admin.permit("doc:marine/a viewer user:bo")
+		require.Contains(t, exportedRows(t, c), "doc:marine/a,viewer,user:bo")
+		for _, command := range []string{"import", "sync"} {
+			f := marineFeed{t, c, key, t.TempDir()}
+			f.write("export.csv", strings.ReplaceAll(strings.TrimSpace(string(export)), "marine/b", "marine/c")) // which is new here
+			f.run(true, command+" export.csv")
+		}
+		asFeed()
+		require.Contains(t, exportedRows(t, c), "doc:marine/a,viewer_revoked,user:bo")
+		require.Contains(t, exportedRows(t, c), "doc:marine/c,parent_revoked,folder:picket-any")
+	})
+}

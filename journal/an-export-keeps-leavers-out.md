@@ -25,4 +25,4 @@ An export had flattened each pin to "revoked" or nothing, and I had taken a stri
 | 226 | My first mend of 47 marked the pin for all feeds. A row that the origin held back then replaced a kept membership | The mark is on each source's request, where a catch-up has it |
 | 642 | The load's source has every row, so another feed's removal was a revocation | [Rows keep their sources](an-exports-rows-keep-their-sources.md) |
 
-3,000 seeds pass. The twin's lifts leave out rows that feeds have asked for in vain: an export doesn't list those, and lifting one can bring a wall.
+[Whole pins](an-export-has-its-pins-whole.md) have since replaced the `_held_for` rows. 3,000 seeds pass. The twin's lifts leave out rows that feeds have asked for in vain: an export doesn't list those, and lifting one can bring a wall.

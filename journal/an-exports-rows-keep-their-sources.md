@@ -29,6 +29,6 @@ But once one feed ends it in the new cluster, only the listed ones stay out. So 
 And the note that an agreed feed's row would bring walls passed for a row of that feed, which a person's regrant then gave to it.
 
 **What is left.** 5 of 6,000 stories fail, all with a parent: 1788, and the narrow 728, 764, 1331 and 2141. Holding a feed back is no safe side for a parent, since the thing stays in its old folder.
-An export doesn't say that a feed has agreed to a revocation (`faults/sources/export-forgets-that-a-feed-agreed.py`), nor, in 728, that it has a row for the very folder that a person chose.
-The mend is to export a pin whole, which would replace all the `_held` rows. It would be the first row of an export that opens a pin, so a stale export must be kept from replaying it.
+An export doesn't say that a feed has agreed to a revocation, nor, in 728, that it has a row for the very folder that a person chose.
+[Exporting pins whole](an-export-has-its-pins-whole.md) has since mended these, and replaced all the `_held` rows.
 Neither twin has renames, nested groups or ends.

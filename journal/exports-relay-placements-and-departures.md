@@ -23,7 +23,7 @@ change it, also when it has no such row any more, so every export has a mark. Th
 ## The revoked parent
 
 The load says that the row was held back already, so the feed's next copy is no new move. I first noted that only for the importing source. A test with another name for the feed showed the walls again.
-A row that did bring walls in the first cluster gets `parent_held`, and an export without the mark keeps the stricter old meaning.
+A row that did bring walls in the first cluster gets `parent_held`, and an export without the mark keeps the stricter old meaning. [Whole pins](an-export-has-its-pins-whole.md) have since replaced all this.
 
 ## Departures
 

@@ -178,14 +178,14 @@ type ListPermissionsResponse struct {
 	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
 	// A clearance that was lowered has the level 0 here. What is left of it is among the permissions.
 	// A parent that was revoked is here with the folder of a source's row for it, or else with picket-any.
-	// A parent is here again, and relayed, for each source whose row is held back.
-	// A member is here again, relayed, with each source whose row would bring the group's walls all the same.
 	Revoked []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// False until an upgrade from release 0.3.1 is finalized. A missing row then ends its pin at once, and complete is unknown.
 	DatesMissingRows bool        `protobuf:"varint,20,opt,name=dates_missing_rows,json=datesMissingRows,proto3" json:"dates_missing_rows,omitempty"`
 	Departures       *Departures `protobuf:"bytes,21,opt,name=departures,proto3" json:"departures,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With with_sources, the exported_pin of each viewer, member, parent and clearance that has one. A parent's folder is picket-any.
+	Pins          []*PermissionChange `protobuf:"bytes,22,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPermissionsResponse) Reset() {
@@ -284,6 +284,13 @@ func (x *ListPermissionsResponse) GetDatesMissingRows() bool {
 func (x *ListPermissionsResponse) GetDepartures() *Departures {
 	if x != nil {
 		return x.Departures
+	}
+	return nil
+}
+
+func (x *ListPermissionsResponse) GetPins() []*PermissionChange {
+	if x != nil {
+		return x.Pins
 	}
 	return nil
 }
@@ -976,7 +983,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\tonly_held\x18\x03 \x01(\bR\bonlyHeld\x12\x1d\n" +
 	"\n" +
 	"only_notes\x18\x04 \x01(\bR\tonlyNotes\x12'\n" +
-	"\x0fonly_departures\x18\x05 \x01(\bR\x0eonlyDepartures\"\xc4\x04\n" +
+	"\x0fonly_departures\x18\x05 \x01(\bR\x0eonlyDepartures\"\xf5\x04\n" +
 	"\x17ListPermissionsResponse\x12=\n" +
 	"\vpermissions\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\vpermissions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
@@ -989,7 +996,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x12dates_missing_rows\x18\x14 \x01(\bR\x10datesMissingRows\x125\n" +
 	"\n" +
 	"departures\x18\x15 \x01(\v2\x15.picket.v1.DeparturesR\n" +
-	"departures\x1a>\n" +
+	"departures\x12/\n" +
+	"\x04pins\x18\x16 \x03(\v2\x1b.picket.v1.PermissionChangeR\x04pins\x1a>\n" +
 	"\x10SourceNotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x03\n" +
@@ -1113,29 +1121,30 @@ var file_picket_v1_export_proto_depIdxs = []int32{
 	9,  // 3: picket.v1.ListPermissionsResponse.source_notes:type_name -> picket.v1.ListPermissionsResponse.SourceNotesEntry
 	12, // 4: picket.v1.ListPermissionsResponse.revoked:type_name -> picket.v1.PermissionChange
 	14, // 5: picket.v1.ListPermissionsResponse.departures:type_name -> picket.v1.Departures
-	10, // 6: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
-	11, // 7: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
-	7,  // 8: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	7,  // 9: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	15, // 10: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
-	16, // 11: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
-	0,  // 12: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
-	8,  // 13: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
-	15, // 14: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
-	15, // 15: picket.v1.StoredDocument.stayed_at:type_name -> google.protobuf.Timestamp
-	15, // 16: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
-	17, // 17: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	1,  // 18: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 19: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 20: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 21: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 22: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 23: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 6: picket.v1.ListPermissionsResponse.pins:type_name -> picket.v1.PermissionChange
+	10, // 7: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
+	11, // 8: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
+	7,  // 9: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	7,  // 10: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	15, // 11: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 12: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
+	0,  // 13: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
+	8,  // 14: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
+	15, // 15: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
+	15, // 16: picket.v1.StoredDocument.stayed_at:type_name -> google.protobuf.Timestamp
+	15, // 17: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	17, // 18: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	1,  // 19: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 20: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 21: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 22: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 23: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 24: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }

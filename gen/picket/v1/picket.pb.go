@@ -469,14 +469,15 @@ func (x *Departures) GetLeavers() []*Departures_Leaver {
 type PermissionChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A load's parent relays a person's word from another cluster. An added one is then held against feeds as theirs would be.
-	// A removed one says that the source's row for that folder was held back there, and brought no walls.
 	// An added member_walls says that its member has left the group there, and has kept its walls.
-	// A removed member follows its revocation, and says that its source's row would bring the group's walls there all the same.
-	// An added viewer or member, a clearance, or a parent with a source of its own, grants nothing: it says that its source's row is held back there.
+	// A removal, or a level of 0, only brings its exported_pin.
 	Relayed bool `protobuf:"varint,30,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// With exported: the sources that have this row in the other cluster. It is theirs here too, and ends when they drop it,
 	// or when the load's source does.
 	ExportedFrom []string `protobuf:"bytes,31,rep,name=exported_from,json=exportedFrom,proto3" json:"exported_from,omitempty"`
+	// One of the pins of another cluster's ListPermissions. A row that has no pin here gets that one. Any other keeps its own,
+	// and holds back every source that either pin does.
+	ExportedPin []byte `protobuf:"bytes,32,opt,name=exported_pin,json=exportedPin,proto3" json:"exported_pin,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*PermissionChange_Add
@@ -535,6 +536,13 @@ func (x *PermissionChange) GetRelayed() bool {
 func (x *PermissionChange) GetExportedFrom() []string {
 	if x != nil {
 		return x.ExportedFrom
+	}
+	return nil
+}
+
+func (x *PermissionChange) GetExportedPin() []byte {
+	if x != nil {
+		return x.ExportedPin
 	}
 	return nil
 }
@@ -917,8 +925,6 @@ type HeldChange struct {
 	Reason HeldChange_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=picket.v1.HeldChange_Reason" json:"reason,omitempty"`
 	// Of a guessed parent: some of the document's text has not come from that folder, so it could get new readers there.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
-	// Of a parent: the thing gets the folder's walls and level whenever the source asks again.
-	BringsWalls bool `protobuf:"varint,4,opt,name=brings_walls,json=bringsWalls,proto3" json:"brings_walls,omitempty"`
 	// Of a membership that a leaver has kept: the source that took them out of the group, or "kept-elsewhere" if that is
 	// unknown. Whoever chooses changes by their source goes by this one.
 	LeftBy        string `protobuf:"bytes,5,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
@@ -973,13 +979,6 @@ func (x *HeldChange) GetReason() HeldChange_Reason {
 func (x *HeldChange) GetPartial() bool {
 	if x != nil {
 		return x.Partial
-	}
-	return false
-}
-
-func (x *HeldChange) GetBringsWalls() bool {
-	if x != nil {
-		return x.BringsWalls
 	}
 	return false
 }
@@ -4411,10 +4410,11 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"RulesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa0\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc3\x03\n" +
 	"\x10PermissionChange\x12\x18\n" +
 	"\arelayed\x18\x1e \x01(\bR\arelayed\x12#\n" +
-	"\rexported_from\x18\x1f \x03(\tR\fexportedFrom\x12+\n" +
+	"\rexported_from\x18\x1f \x03(\tR\fexportedFrom\x12!\n" +
+	"\fexported_pin\x18  \x01(\fR\vexportedPin\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x03add\x121\n" +
 	"\x06remove\x18\x02 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x06remove\x12/\n" +
 	"\tset_level\x18\x03 \x01(\v2\x10.picket.v1.LevelH\x00R\bsetLevel\x12\x1a\n" +
@@ -4448,13 +4448,12 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\bmoved_at\x18x \x01(\x03R\amovedAt\x12\x17\n" +
 	"\aends_at\x18y \x01(\x03R\x06endsAt\x12\x14\n" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12\x1b\n" +
-	"\twill_stay\x18{ \x01(\bR\bwillStay\"\xed\x02\n" +
+	"\twill_stay\x18{ \x01(\bR\bwillStay\"\xd0\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.picket.v1.HeldChange.ReasonR\x06reason\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\x12!\n" +
-	"\fbrings_walls\x18\x04 \x01(\bR\vbringsWalls\x12\x17\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12\x17\n" +
 	"\aleft_by\x18\x05 \x01(\tR\x06leftBy\"\x9d\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
@@ -4463,7 +4462,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x12REASON_LOWER_LEVEL\x10\x03\x12\x0f\n" +
 	"\vREASON_KEPT\x10\x04\x12\x13\n" +
 	"\x0fREASON_NO_RIGHT\x10\x05\x12\x12\n" +
-	"\x0eREASON_GUESSED\x10\x06\"J\n" +
+	"\x0eREASON_GUESSED\x10\x06J\x04\b\x04\x10\x05\"J\n" +
 	"\x11CheckNamesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
 	"\vwith_longer\x18\x02 \x01(\bR\n" +

@@ -412,6 +412,15 @@ func (m *PermissionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.ExportedPin) > 0 {
+		i -= len(m.ExportedPin)
+		copy(dAtA[i:], m.ExportedPin)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExportedPin)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.ExportedFrom) > 0 {
 		for iNdEx := len(m.ExportedFrom) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ExportedFrom[iNdEx])
@@ -848,16 +857,6 @@ func (m *HeldChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeftBy)))
 		i--
 		dAtA[i] = 0x2a
-	}
-	if m.BringsWalls {
-		i--
-		if m.BringsWalls {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Partial {
 		i--
@@ -4383,6 +4382,10 @@ func (m *PermissionChange) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ExportedPin)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4551,9 +4554,6 @@ func (m *HeldChange) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
 	}
 	if m.Partial {
-		n += 2
-	}
-	if m.BringsWalls {
 		n += 2
 	}
 	l = len(m.LeftBy)
@@ -7171,6 +7171,40 @@ func (m *PermissionChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExportedFrom = append(m.ExportedFrom, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportedPin", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExportedPin = append(m.ExportedPin[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExportedPin == nil {
+				m.ExportedPin = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7839,26 +7873,6 @@ func (m *HeldChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BringsWalls", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BringsWalls = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeftBy", wireType)

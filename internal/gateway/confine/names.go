@@ -128,7 +128,7 @@ func (n *names) addPermissions(req *picketv1.WritePermissionsRequest) {
 			n.objects = append(n.objects, objectOf(change))
 		case strings.HasPrefix(row.Object, keys.HoldPrefix) && req.Source != "" && change.Source == "" && !req.Lift:
 			// The members of a load's temporary wall. The store lets a load change only its own.
-		case strings.HasPrefix(row.Subject, "folder:"):
+		case strings.HasPrefix(row.Subject, "folder:") && change.GetRemove().GetSubject() != "folder:"+keys.AnyFolder:
 			n.objects = append(n.objects, row.Object, row.Subject)
 		default:
 			n.objects = append(n.objects, row.Object)

@@ -131,6 +131,7 @@ func (s scope) narrowPermissions(page *picketv1.ListPermissionsResponse) {
 		}
 	}
 	page.Held, page.Pinned, page.Revoked = keep(page.Held, s.hasHeld), keep(page.Pinned, s.hasChange), keep(page.Revoked, s.hasChange)
+	page.Pins = keep(page.Pins, s.hasChange)
 	maps.DeleteFunc(page.SourceNotes, func(source string, _ []byte) bool { return source != s.Source })
 }
 

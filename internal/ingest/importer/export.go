@@ -48,7 +48,7 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 	if current.DatesMissingRows && len(sorted) > 0 { // until the upgrade is finalized, release 0.3.1 may have to load it
 		sourcesOf = current.ExportedSources
 	}
-	return rules.WriteCSV(out, rows, sourcesOf, current.ExportedRows(sorted, revocations, departures)...)
+	return rules.WriteCSV(out, rows, sourcesOf, current.ExportedRows(sorted, departures)...)
 }
 
 // readDepartures comes after the rules are read. Departures only grow, so it has those of every move that the rules show.

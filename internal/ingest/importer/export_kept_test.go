@@ -70,22 +70,25 @@ func TestALiftChoosesALeaverByTheirOwnNameOrTheSourceThatTookThemOut(t *testing.
 	}
 }
 
-// A person's revocation has ended for the feed in the first cluster. In the second it holds back every feed.
+// A person's revocation has ended for the feed. A cluster that has loaded an export from before that still holds it back.
 func TestARejoinerIsBehindTheGroupsWallsInTheClusterOfAnExport(t *testing.T) {
 	const membership = "group:g,member,user:u0"
-	old, w := newWorld(t), newWorld(t)
+	old, w, twice := newWorld(t), newWorld(t), newWorld(t)
 	old.byHand("doc:d0,viewer,user:u0", "doc:d1,viewer,group:g")
 	old.sync("directory", membership)
 	old.byHand("-"+membership, "doc:d0,blocked,group:g")
+	twice.accepts("sync", twice.rawFile(old.export())...)
 	_, err := old.try(&picketv1.WritePermissionsRequest{Source: "directory"}, "-"+membership)
 	require.NoError(t, err)
+	twice.accepts("sync", twice.rawFile(old.export())...)
 	w.accepts("sync", w.rawFile(old.export())...)
 	require.Equal(t, old.export(), w.export())
-	for _, cluster := range []*world{old, w} {
+	for _, cluster := range []*world{old, w, twice} {
 		cluster.sync("directory", membership, "group:g,member,user:u1")
 	}
 	require.Equal(t, list("user:u0 doc:d1", "user:u1 doc:d1"), old.readings())
-	require.Equal(t, list("user:u1 doc:d1"), w.readings())
+	require.Equal(t, old.readings(), w.readings())
+	require.Equal(t, list("user:u1 doc:d1"), twice.readings())
 }
 
 // Two feeds had a row that a person revoked. One has agreed and granted it anew, and the other is still held back.

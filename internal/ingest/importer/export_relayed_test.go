@@ -48,12 +48,13 @@ func TestARevokedParentBringsOnlyTheWallsThatItBringsInTheExportsCluster(t *test
 		old.sync("feed", "doc:d0,parent,"+folder, grant)
 		old.byHand(folder + ",blocked,user:u0")
 		w.accepts("import", w.rawFile(old.export())...)
-		require.Equal(t, folder == "folder:board", len(w.readings()) == 1)
+		require.Equal(t, old.readings(), w.readings(), folder)
 		for _, cluster := range []*world{old, w} {
 			cluster.byHand(folder + ",blocked,user:u1")
 			cluster.sync("feed", "doc:d0,viewer,user:u1", "doc:d0,parent,"+folder, grant)
 		}
 		require.Equal(t, old.readings(), w.readings(), folder)
+		require.Equal(t, folder == "folder:board", len(w.readings()) > 0)
 	}
 }
 

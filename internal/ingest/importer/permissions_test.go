@@ -167,7 +167,7 @@ func (w *world) rows() []string {
 	rows := strings.Split(strings.TrimSpace(withoutSources(w.export())), "\n")[1:]
 	return slices.DeleteFunc(rows, func(row string) bool {
 		return strings.Contains(row, ",known,true") || strings.Contains(row, ",parent_by_hand,") || strings.Contains(row, ",departure") ||
-			strings.Contains(row, ",member_left,") || strings.Contains(row, "_held")
+			strings.Contains(row, ",member_left,") || strings.Contains(row, "_pin,")
 	})
 }
 

@@ -34,10 +34,8 @@ type Diff struct {
 	final, wanted *Set
 	// claims change no rule. They tell the store what the source has, and what it no longer asks for.
 	claims []Step
-	// unfiledRows follow the revocations of parents. They are held back, and so keep the folders' names for the next export.
+	// unfiledRows follow the revocations of parents that come without their pins. They are held back, and so keep the folders' names.
 	unfiledRows []Step
-	// heldRows follow those. They note which sources a pin holds back.
-	heldRows []Step
 	// revoked has the slots that the files revoke. Such a row is no missing one, which would end its own pin.
 	revoked map[slot]bool
 	// stale takes away the holds that interrupted runs left behind.
@@ -63,7 +61,6 @@ func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (
 	}
 	current.showTo(source, wanted)
 	d.wantRevocations()
-	d.wantHeldRows()
 	mentioned := make([]bool, current.Len())
 	for r := range wanted.All() {
 		var now Rule
@@ -84,6 +81,7 @@ func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (
 	if mode == Drop {
 		d.endWishes()
 	}
+	d.wantPins()
 	if wanted.CheckFolders(d.final) == nil {
 		return d, nil
 	}
@@ -154,7 +152,7 @@ func (d *Diff) endWishes() {
 		_, wanted := d.wanted.Get(wish.Rule)
 		now, stored := d.current.Get(wish.Rule)
 		own := stored && now.from(d.source)
-		if wish.Source == d.source && !wanted && !own && !wish.Kept() && !d.revoked[wish.slot()] {
+		if wish.Source == d.source && !wanted && !own && !wish.Kept() && !d.revoked[wish.slot()] && d.wanted.pinOf(wish.Rule) == nil {
 			d.claims = push(d.claims, Step{Rule: wish.withSource(""), Remove: true, Missing: true})
 		}
 	}
@@ -210,7 +208,7 @@ func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
 	resumptions, rest := splitResumptions(rest)
 	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, d.unfiledRows,
-		d.wanted.endClaims(&d.current.Set), d.lastLowerings(), d.heldRows, resumptions, d.stale)
+		d.wanted.endClaims(&d.current.Set), d.lastLowerings(), resumptions, d.stale)
 }
 
 // splitResumptions lets the store hear what the files say, or no longer say, about a user's other names first.

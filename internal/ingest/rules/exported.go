@@ -14,19 +14,16 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
-// Some of what keeps people out of a cluster is no rule: that a person has placed something, and the departures of what
+// Some of what keeps people out of a cluster is no rule: that a person has placed something, pins, and the departures of what
 // has moved. An export has rows for those, ahead of its rules, so that the cluster which imports it opens nothing more.
 
 // The relations of those rows.
 const (
-	// parentByHand repeats a parent's row. parentHeld follows a parent_revoked whose folder's walls still apply.
-	parentByHand, parentHeld = "parent_by_hand", "parent_held"
+	// parentByHand repeats a parent's row.
+	parentByHand = "parent_by_hand"
 	// departureRules gives a name the rules of a departure, for the rows that have keys.DepartureRelation and that name.
 	departureRules = "departure_rules"
 	memberLeft     = "member_left"
-	// heldFor comes between viewer, member, parent or level and a source, whose row is held back. That outlasts the revocation, if another feed ends it.
-	// After member_walls it follows a member_revoked, and says that the source's row would bring the group's walls all the same.
-	heldFor = "_held_for:"
 )
 
 // ExportMark is the row by which a file says that it is an export.
@@ -37,10 +34,10 @@ type ExportedRow [3]string
 
 // exported has such rows of some files.
 type exported struct {
-	// placed and held have folders by their objects.
-	placed, held map[string]string
-	departures   picketv1.Departures
-	heldRows     []Rule
+	// placed has folders by their objects.
+	placed     map[string]string
+	departures picketv1.Departures
+	pins       map[slot]*exportedPin
 	// sources has the cells of the column exported_from.
 	sources map[slot]string
 }
@@ -48,7 +45,7 @@ type exported struct {
 // parseExported reports false for a row of any other relation.
 func parseExported(cells [3]string) (row ExportedRow, ok bool, err error) {
 	relation := strings.ToLower(cells[1])
-	if _, isHeldRow := heldRowOf(ExportedRow{cells[0], relation, cells[2]}); !isHeldRow && !slices.Contains([]string{parentByHand, parentHeld, departureRules, keys.DepartureRelation, memberLeft}, relation) {
+	if _, isPin := pinRelations[relation]; !isPin && !slices.Contains([]string{parentByHand, departureRules, keys.DepartureRelation, memberLeft}, relation) {
 		return row, false, nil
 	}
 	object, objectErr := parseName(cells[0])
@@ -56,37 +53,22 @@ func parseExported(cells [3]string) (row ExportedRow, ok bool, err error) {
 	return ExportedRow{object, relation, subject}, true, errors.Join(objectErr, subjectErr)
 }
 
-// heldRowOf reads a row with heldFor.
-func heldRowOf(row ExportedRow) (_ Rule, ok bool) {
-	name, source, _ := strings.Cut(row[1], heldFor)
-	if name == Level.String() {
-		level, err := parseLevel(row[2])
-		return Rule{Object: row[0], Relation: Level, Value: level, Source: source}, err == nil && validate.Source(source) == nil
-	}
-	r, isGrant := map[string]Rule{"viewer": {Relation: Viewer}, "member": {Relation: Member}, "parent": {Relation: Parent}, keys.MemberWalls: {Relation: Member, Value: wallsOnly}}[name]
-	r.Object, r.Subject, r.Source = row[0], row[2], source
-	return r, isGrant && validate.Source(source) == nil
-}
-
 func (s *Set) beginExported() {
 	if s.exported == nil {
-		s.exported = &exported{placed: map[string]string{}, held: map[string]string{}, sources: map[slot]string{}}
+		s.exported = &exported{placed: map[string]string{}, pins: map[slot]*exportedPin{}, sources: map[slot]string{}}
 		s.exported.departures.Rules = map[string][]byte{}
 	}
 }
 
 func (s *Set) addExported(row ExportedRow) error {
 	s.beginExported()
-	if held, ok := heldRowOf(row); ok {
-		s.exported.heldRows = append(s.exported.heldRows, held)
-		return nil
+	if relation, isPin := pinRelations[row[1]]; isPin {
+		return s.addPin(row[0], relation, row[2])
 	}
 	d := &s.exported.departures
 	switch object, subject := row[0], row[2]; row[1] {
 	case parentByHand:
 		s.exported.placed[object] = subject
-	case parentHeld:
-		s.exported.held[object] = subject
 	case memberLeft:
 		d.Leavers = append(d.Leavers, &picketv1.Departures_Leaver{Member: subject, Group: object})
 	case departureRules:
@@ -136,29 +118,6 @@ func (s *Set) isPlacedByHand(r Rule) bool {
 	return s.exported != nil && r.Relation == Parent && r.Value == 0 && r.Source == "" && s.exported.placed[r.Object] == r.Subject
 }
 
-// bringsNoWalls reports whether the files say that a source only goes on naming a revoked parent. Earlier exports didn't say.
-func (s *Set) bringsNoWalls(revoked Rule) bool {
-	return s.isExport() && (s.exported == nil || s.exported.held[revoked.Object] != revoked.Subject)
-}
-
-// wantHeldRows pins the rows that the files say are held back for some source.
-func (d *Diff) wantHeldRows() {
-	if d.wanted.exported == nil {
-		return
-	}
-	for _, r := range d.wanted.exported.heldRows {
-		bringsWalls := r.isWallsOnly()
-		if bringsWalls {
-			r.Value = 0
-		}
-		wish, isHeld := d.current.wish(r, r.Source)
-		isHeld = isHeld && !wish.Remove && r.Relation != Level // a lowering forgets what was asked
-		if bringsWalls && !d.current.rejoinable[r] || !bringsWalls && !isHeld {
-			d.heldRows = push(d.heldRows, Step{Rule: r, Remove: bringsWalls, Relayed: true})
-		}
-	}
-}
-
 // Reclaims reports whether the files are an export, and they or an earlier one relay anything.
 func (d *Diff) Reclaims() bool {
 	return d.wanted.namesSources() || d.wanted.isExport() && (len(d.current.relayed) > 0 || slices.ContainsFunc(d.current.rules, d.reclaims))
@@ -168,8 +127,8 @@ func (d *Diff) reclaims(stored Rule) bool {
 	return stored.Relation == Parent && d.wanted.isExport() && stored.from(keys.ExportedHand)
 }
 
-// ExportedRows returns those for the state's rules and revocations that are exported, and for some departures.
-func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Departures) (rows []ExportedRow) {
+// ExportedRows returns those for the state's rules that are exported, for its pins, and for some departures.
+func (s *State) ExportedRows(rules []Rule, pages []*picketv1.Departures) (rows []ExportedRow) {
 	frozen, objects := map[string][]byte{}, map[string]bool{}
 	for _, page := range pages {
 		maps.Copy(frozen, page.GetRules())
@@ -188,51 +147,11 @@ func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Depart
 			rows = append(rows, ExportedRow{r.Object, parentByHand, r.Subject})
 		}
 	}
-	bringsWalls := map[[2]string]bool{}
-	for _, wish := range s.Wishes {
-		if wish.BringsWalls {
-			bringsWalls[[2]string{wish.Object, wish.Subject}] = true
-		}
-	}
-	for _, r := range revocations {
-		if r.Relation == Parent && bringsWalls[[2]string{r.Object, r.Subject}] {
-			rows = append(rows, ExportedRow{r.Object, parentHeld, r.Subject})
-		}
-	}
-	rows = append(rows, s.heldRows()...)
+	rows = append(rows, s.pinRows()...)
 	slices.SortFunc(rows, func(a, b ExportedRow) int { return cmp.Or(cmp.Compare(a[1], b[1]), slices.Compare(a[:], b[:])) })
 	var definitions []ExportedRow
 	for _, name := range slices.Sorted(maps.Keys(frozen)) {
 		definitions = append(definitions, ExportedRow{name, departureRules, base64.RawURLEncoding.EncodeToString(frozen[name])})
 	}
 	return append(definitions, slices.Compact(rows)...)
-}
-
-// heldRows returns the rows with heldFor.
-func (s *State) heldRows() (rows []ExportedRow) {
-	if !s.DatesMissingRows { // the cluster's protocol is too early to load them
-		return nil
-	}
-	for _, wish := range s.Wishes {
-		isClearance := wish.Relation == Level && !wish.Restricts() && wish.Value > 0
-		isPinned := wish.Relation == Viewer || wish.Relation == Member || isClearance || s.isPinnedMove(wish)
-		if isPinned && !wish.Remove && validate.Source(wish.Source) == nil {
-			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.lastColumn()})
-		}
-	}
-	for r := range s.rejoinable {
-		if validate.Source(r.Source) == nil {
-			rows = append(rows, ExportedRow{r.Object, keys.MemberWalls + heldFor + r.Source, r.Subject})
-		}
-	}
-	return rows
-}
-
-// isPinnedMove reports whether a source's parent is held back by a pin, or will be once another feed has agreed to a person's.
-func (s *State) isPinnedMove(wish Wish) bool {
-	if wish.Relation != Parent || wish.Subject == "" || wish.Subject == "folder:"+keys.AnyFolder || wish.Reason == picketv1.HeldChange_REASON_GUESSED {
-		return false
-	}
-	now, _ := s.Get(wish.Rule)
-	return s.closedMoves[wishKey{wish.slot(), wish.Source}] || now.Subject != wish.Subject && (now.from(keys.ByHand) || now.from(keys.ExportedHand))
 }

@@ -46,9 +46,7 @@ func holdOf(r Rule) string {
 
 // Plan orders the steps. stored lists the documents that have content, as "doc:id".
 func (d *Diff) Plan(stored []string) Plan {
-	_, closing := splitMoves(d.heldRows)
-	heldValues, _ := split(d.heldRows, func(s Step) bool { return s.Relation.single() }) // the load's own rows change these pins
-	var leaving, moves, pins, joining, opening []Step
+	var closing, leaving, moves, pins, joining, opening []Step
 	for _, s := range d.Steps {
 		switch {
 		case s.Relation == Parent:
@@ -95,7 +93,7 @@ func (d *Diff) Plan(stored []string) Plan {
 	resumptions, opening := splitResumptions(opening)
 	return Plan{
 		Close: slices.Concat(closeSteps...),
-		Open:  slices.Concat(phases.of(joining), phases.of(opening), d.unfiledRows, d.lastLowerings(), heldValues, phases.of(resumptions), lift, d.stale),
+		Open:  slices.Concat(phases.of(joining), phases.of(opening), d.unfiledRows, d.lastLowerings(), phases.of(resumptions), lift, d.stale),
 	}
 }
 

@@ -88,7 +88,7 @@ func (s *Set) revocationSteps() (steps []Step) {
 func (s *Set) loweringSteps() (steps []Step) {
 	for _, r := range s.revocations {
 		if r.AtMost {
-			steps = append(steps, Step{Rule: r.withSource(keys.ByHand)})
+			steps = append(steps, Step{Rule: r.withSource(keys.ByHand), pin: s.pinOf(r)})
 		}
 	}
 	return steps

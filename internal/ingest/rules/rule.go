@@ -196,10 +196,12 @@ type Step struct {
 	Remove bool
 	// Missing says that the files only lack the rule, and don't ask for its removal.
 	Missing bool
-	// Relayed says that a parent has a person's word from another cluster.
+	// Relayed says that a parent has a person's word from another cluster, or that a removal only brings its pin.
 	Relayed bool
 	// ExportedFrom has the sources of an export's row, joined by spaces.
 	ExportedFrom string
+	// pin is the slot's in the cluster of an export, if it has one.
+	pin *exportedPin
 	// phase, unless it is 0, is shared by the neighbours in a Plan that are safe in any order.
 	phase uint16
 }
@@ -221,6 +223,9 @@ func (s Step) Change() *picketv1.PermissionChange {
 		value = 0
 	}
 	change := &picketv1.PermissionChange{Source: s.Source, Missing: s.Missing, Relayed: s.Relayed, ExportedFrom: strings.Fields(s.ExportedFrom)}
+	if s.pin != nil {
+		change.ExportedPin = s.pin.encoded
+	}
 	if s.IsKeptMembership() {
 		change.Source, change.Relayed = "", true
 	}

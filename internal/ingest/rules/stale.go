@@ -75,6 +75,6 @@ func (d *Diff) Repeats(file string) bool {
 		_, waiting := d.current.wish(s.Rule, d.source)
 		return !waiting || !d.HoldsBack(s)
 	}
-	isNewClaim := func(s Step) bool { return !s.Restricts() && isNews(s) }
+	isNewClaim := func(s Step) bool { return !s.Restricts() && (!s.Remove || !s.Relayed) && isNews(s) }
 	return !slices.ContainsFunc(d.Steps, isNews) && !slices.ContainsFunc(d.claims, isNewClaim)
 }

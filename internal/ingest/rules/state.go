@@ -17,10 +17,8 @@ type State struct {
 	// revoked has the viewers and memberships with a pin, and lowered the users whose clearance has one.
 	revoked Set
 	lowered map[string]bool
-	// rejoinable has revoked memberships, each with a source whose row would still bring the group's walls.
-	rejoinable map[Rule]bool
-	// closedMoves has the parents that a pin keeps one source from setting, though others may.
-	closedMoves map[wishKey]bool
+	// pins has them all, as an export does.
+	pins map[slot]*exportedPin
 	// relayed has, by their places, the stated sources of the rules that an export has brought.
 	relayed map[int]string
 	// unfiled has the parents with a pin.
@@ -38,8 +36,6 @@ type Wish struct {
 	Reason picketv1.HeldChange_Reason
 	// Partial says that a guessed folder has had only some of the document's text.
 	Partial bool
-	// BringsWalls says that a folder's walls apply whenever the source asks for it again.
-	BringsWalls bool
 	// LeftBy is set if the wish is to end a kept membership: the source that took its member out of the group.
 	LeftBy string
 }
@@ -92,7 +88,7 @@ func (w Wish) String() string { return fmt.Sprintf("%s (%s)", w.Step, w.Why()) }
 // WishOf reads a change that the API lists as held back.
 func WishOf(held *picketv1.HeldChange) (Wish, error) {
 	step, err := listed(held.GetChange())
-	return Wish{Step: step, Reason: held.GetReason(), Partial: held.GetPartial(), BringsWalls: held.GetBringsWalls(), LeftBy: held.GetLeftBy()}, err
+	return Wish{Step: step, Reason: held.GetReason(), Partial: held.GetPartial(), LeftBy: held.GetLeftBy()}, err
 }
 
 // AddPage adds one page of ListPermissions.
@@ -107,7 +103,14 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 		}
 	}
 	if s.lowered == nil {
-		s.lowered, s.rejoinable, s.closedMoves = map[string]bool{}, map[Rule]bool{}, map[wishKey]bool{}
+		s.lowered, s.pins = map[string]bool{}, map[slot]*exportedPin{}
+	}
+	for _, change := range page.GetPins() {
+		rule, err := Listed(change)
+		if err != nil {
+			return err
+		}
+		s.pins[rule.slot()] = &exportedPin{rule, change.GetExportedPin()}
 	}
 	for _, change := range page.GetRevoked() {
 		rule, err := Listed(change)
@@ -115,10 +118,6 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 			return err
 		}
 		switch {
-		case change.GetRelayed() && rule.Relation == Parent:
-			s.closedMoves[wishKey{rule.slot(), rule.Source}] = true
-		case change.GetRelayed():
-			s.rejoinable[rule] = true
 		case rule.Relation == Level:
 			s.lowered[rule.Object] = true
 		case rule.Relation == Parent:

@@ -30,9 +30,8 @@ func (d *Diff) wantUnfiled(r Rule) {
 	if !stored && isPinned || stored && now.Subject != r.Subject && slices.ContainsFunc(now.sources(), isOther) {
 		return
 	}
-	if r.Value = 0; now.Subject != r.Subject {
-		relayed := d.wanted.bringsNoWalls(r) && d.current.DatesMissingRows
-		d.unfiledRows = push(d.unfiledRows, Step{Rule: r, Remove: relayed, Relayed: relayed})
+	if r.Value = 0; now.Subject != r.Subject && d.wanted.pinOf(r) == nil && r.Subject != "folder:"+keys.AnyFolder {
+		d.unfiledRows = push(d.unfiledRows, Step{Rule: r})
 	}
 	if stored {
 		r.Subject = now.Subject

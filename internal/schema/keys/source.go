@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -160,6 +162,31 @@ func (f Fact) Relationship() *picketv1.Relationship {
 
 // PinKey returns the key of the pin on a fact's key.
 func PinKey(factKey []byte) []byte { return append(Pinned.key(len(factKey)), factKey...) }
+
+// ExportedPin encodes what an export has of a grant's, membership's, parent's or clearance's pin. It is empty for any other.
+func ExportedPin(f Fact, pin *wire.PermissionPin) []byte {
+	if f.Restricts() {
+		return nil
+	}
+	exported := &wire.PermissionPin{Closed: pin.GetClosed(), Reopened: pin.GetReopened(), Agreed: pin.GetAgreed()}
+	for _, wish := range pin.GetWishes() {
+		// That a feed has asked again only lists its row. But a held move that brings walls brings them once more when it ends.
+		if wish.Reason == uint32(picketv1.HeldChange_REASON_PINNED) && (f.Relation != Parent || !wish.Restricts) {
+			wish = proto.CloneOf(wish)
+			wish.Reason = 0
+		}
+		if !StaysInCluster(f, wish) {
+			exported.Wishes = append(exported.Wishes, wish)
+		}
+	}
+	encoded, _ := exported.MarshalVT() // it has nothing that can fail
+	return encoded
+}
+
+// StaysInCluster reports whether a wish holds nobody back: it lists a kept membership, or gives a clearance back.
+func StaysInCluster(f Fact, wish *wire.PermissionPin_Wish) bool {
+	return wish.Source == ByHand && f.Relation != Parent
+}
 
 // Held returns what a source wishes a fact's key to be, as the API lists it.
 func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {

@@ -70,7 +70,7 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed(change)) {
 			return errors.New("relayed is for some of the rows of an export: name a source, and don't set lift")
 		}
-		return cmp.Or(checkExportedFrom(req, change), checkChange(change))
+		return cmp.Or(checkExportedFrom(req, change), checkExportedPin(req, change), checkChange(change))
 	}
 	var noteErr, changesErr error
 	if size := len(req.GetSourceNote()); size > maxSourceNote || size > 0 && req.GetSource() == "" {
@@ -125,12 +125,9 @@ func RowSources(sources []string) (err error) {
 
 func mayBeRelayed(change *picketv1.PermissionChange) bool {
 	if r := change.GetAdd(); r != nil {
-		return slices.Contains([]string{"parent", "member", keys.MemberWalls, "viewer"}, r.Relation) && r.Until == nil && !r.NeverEnds
+		return (r.Relation == "parent" || r.Relation == keys.MemberWalls) && r.Until == nil && !r.NeverEnds
 	}
-	if l := change.GetSetLevel(); l != nil {
-		return strings.HasPrefix(l.Object, "user:") && l.GetLevel() > 0
-	}
-	return slices.Contains([]string{"parent", "member"}, change.GetRemove().GetRelation())
+	return len(change.GetExportedPin()) > 0 && change.GetSetLevel().GetLevel() == 0
 }
 
 // Source checks the name of a feed.
@@ -285,8 +282,11 @@ func UnderProtocol(req *picketv1.WritePermissionsRequest, protocol uint32) error
 	if protocol < wire.RulesProtocol && slices.ContainsFunc(req.GetChanges(), isDeparture) {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded, "departures need every node to be upgraded: run picket upgrade finalize")
 	}
+	isRelayed := func(change *picketv1.PermissionChange) bool {
+		return change.GetRelayed() || len(change.GetExportedPin()) > 0
+	}
 	isOfExport := req.GetExported() || req.GetDepartures() != nil
-	if protocol < wire.RulesProtocol && (req.GetComplete() || isOfExport || slices.ContainsFunc(req.GetChanges(), (*picketv1.PermissionChange).GetRelayed)) {
+	if protocol < wire.RulesProtocol && (req.GetComplete() || isOfExport || slices.ContainsFunc(req.GetChanges(), isRelayed)) {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded,
 			"complete, and the rows of this release's exports, need every node to be upgraded: run picket upgrade finalize")
 	}

@@ -278,7 +278,7 @@ func (s *slot) inDoubt() bool { return s.keepsPins && !s.protocol3 }
 // reopen follows a feed that has opened the slot. That ends the pin for it, and for no feed that has yet to agree.
 func (s *slot) reopen(source string) {
 	s.dropRequests(func(request *wire.PermissionPin_Wish) bool {
-		return request.Source == source || request.Source == keys.ExportedHand || !s.closedTo(request.Source) && !request.Reserves
+		return request.Source == source || !s.closedTo(request.Source) && !request.Reserves
 	})
 	if s.protocol3 || source == keys.ByHand || len(s.pin.GetWishes()) == 0 {
 		s.pin = nil
@@ -316,7 +316,6 @@ func (s *slot) agree(source string) {
 		s.pin.Agreed = append(s.pin.Agreed, source)
 	}
 	s.dropRequest(source)
-	s.dropRequest(keys.ExportedHand)
 	if s.pin.GetReopened() && len(s.pin.Wishes) == 0 {
 		s.pin = nil
 	}
@@ -326,7 +325,7 @@ func (s *slot) agree(source string) {
 func (s *slot) close(e edit) {
 	// Whoever closes it agrees, unless the load is in doubt and the pin is older.
 	s.keepsPins = s.keepsPins && s.pin.GetClosed() && !e.protocol2
-	feeds := s.others(e.source, keys.ByHand, keys.Kept)
+	feeds := s.others(e.source, keys.ByHand, keys.ExportedHand, keys.Kept)
 	if e.byHand() || len(feeds) > 0 {
 		pin := s.ensurePin()
 		pin.Closed, pin.Reopened, pin.Agreed = true, false, nil

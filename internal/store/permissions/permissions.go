@@ -182,7 +182,7 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	}
 	arrivals := w.findArrivals()
 	for i, change := range w.req.Changes {
-		result.Changed[i] = w.applyWithEnd(w.withoutRaising(change))
+		result.Changed[i] = w.applyWithPin(change)
 		if w.err != nil {
 			return nil, w.err
 		}
@@ -224,14 +224,6 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		if changed, isDone := w.departures.applyRemoval(r, source); isDone {
 			return changed
 		}
-	}
-	if change.Relayed && change.GetRemove() != nil {
-		w.relayRevocation(change, source)
-		return false
-	}
-	if isHeldRow(change) {
-		w.relayHeldRow(change, source)
-		return false
 	}
 	return w.applyToSlot(change, source)
 }

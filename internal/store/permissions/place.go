@@ -51,7 +51,7 @@ func (s *slot) confirmParent(e edit) {
 		return
 	case e.source == keys.FolderSource:
 		s.dropRequest(e.source)
-	case s.has(keys.ByHand) && len(s.pin.GetWishes()) > 0:
+	case s.isPlacedByHand() && len(s.pin.GetWishes()) > 0:
 		// The feed takes over the grant. The person's word against the other folders stands, as a pin.
 		s.pin.Closed, s.pin.Reopened = true, true
 		fallthrough
@@ -69,7 +69,7 @@ func (w *writer) mayUndoLostMove(s *slot, source string) bool {
 
 // pinInPlace keeps the feeds that have placed an object from moving it until they have named its folder again.
 func (s *slot) pinInPlace() {
-	for _, feed := range s.others(keys.ByHand, keys.FolderSource) {
+	for _, feed := range s.others(keys.ByHand, keys.ExportedHand, keys.FolderSource) {
 		pin := s.ensurePin()
 		pin.Reopened, pin.Closed = pin.Reopened || !pin.Closed, true
 		pin.Agreed = slices.DeleteFunc(pin.Agreed, func(source string) bool { return source == feed })
@@ -137,7 +137,6 @@ func (s *slot) followsFolder(before *slot, e edit) bool {
 		return false
 	}
 	request, isNew := s.requestOf(e.source), !bytes.Equal(before.requestOf(e.source).GetTarget(), e.target)
-	isNew = !s.isRelayedRow(e) && isNew
 	if isNew && !s.protocol3 && e.source != keys.FolderSource {
 		request.Restricts = true
 	}
@@ -169,7 +168,7 @@ func (w *writer) restrictHeldMoves() {
 // has placed the id, or a feed has it in that folder. It must not end their grants.
 func (s *slot) outranksMirror(e edit) bool {
 	return e.wallsOnly && e.source == keys.FolderSource && s.fact.Relation == keys.Parent && !s.protocol3 && s.grants() &&
-		(s.has(keys.ByHand) || len(s.others(e.source)) > 0 && bytes.Equal(s.target, e.target))
+		(s.isPlacedByHand() || len(s.others(e.source)) > 0 && bytes.Equal(s.target, e.target))
 }
 
 // mirrorMayGrant reports whether a walls-only parent mirrors a file's place, and would grant once the file has text.

@@ -88,65 +88,8 @@ func (s *slot) relayKeptMembership(e edit) {
 	s.addSource(keys.Kept)
 }
 
-// relayRevocation notes that a source had an object in a folder when a person took it out. Its row is then no new move.
-// A membership's pin here holds back every feed, also those that the other cluster would let in. Their rows still bring walls.
-func (w *writer) relayRevocation(change *picketv1.PermissionChange, source string) {
-	key, folder, _ := factOf(change)
-	before := w.load(key)
-	after := before.clone()
-	if before.fact.Relation == keys.MemberOf {
-		if after.closedTo(source) {
-			after.deferEdit(edit{source: source, present: before.requestOf(source).GetPresent()}, notSentSince)
-			after.requestOf(source).Restricts = true
-		}
-		w.store(before, after)
-		return
-	}
-	if before.present || !before.pin.GetClosed() {
-		return
-	}
-	for _, source := range []string{source, keys.ExportedHand} { // the feed may have another name than the export's load
-		after.deferEdit(edit{source: source, present: true, target: folder}, notSentSince)
-	}
-	w.store(before, after)
-}
-
-// onlyBringsWalls reports whether a request is such a note, of a source that hasn't asked for the membership.
-func onlyBringsWalls(request *wire.PermissionPin_Wish) bool { return !request.Present }
-
-func isHeldRow(change *picketv1.PermissionChange) bool {
-	relation := change.GetAdd().GetRelation()
-	return change.Relayed && (relation == "viewer" || relation == "member" || relation == "parent" && change.Source != "" || change.GetSetLevel() != nil)
-}
-
-// relayHeldRow pins a viewer, membership, parent or clearance against one source. That holds whether or not another feed
-// has ended the revocation, there or later here.
-func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) {
-	key, target, _ := factOf(change)
-	before := w.load(key)
-	asked := before.requestOf(source)
-	if before.closedTo(source) && asked.GetPresent() && (bytes.Equal(asked.Target, target) || reason(asked.Reason) != notSentSince) {
-		return
-	}
-	after := before.clone()
-	pin := after.ensurePin()
-	pin.Closed, pin.Reopened = true, pin.Reopened || !pin.Closed
-	pin.Agreed = slices.DeleteFunc(pin.Agreed, func(agreed string) bool { return agreed == source })
-	after.deferEdit(edit{source: source, present: true, target: target}, notSentSince)
-	if before.fact.Relation == keys.Parent { // the folder's walls apply, unless the export has said that they don't
-		after.requestOf(source).Restricts = !bytes.Equal(after.requestOf(keys.ExportedHand).GetTarget(), target)
-	}
-	w.store(before, after)
-}
-
-// isRelayedRow reports whether a feed's held move is the row that an export has noted. Any other row ends that note.
-func (s *slot) isRelayedRow(e edit) bool {
-	if bytes.Equal(s.requestOf(keys.ExportedHand).GetTarget(), e.target) {
-		return true
-	}
-	s.dropRequest(keys.ExportedHand)
-	return false
-}
+// isPlacedByHand reports whether a person has set a parent, here or in the cluster of an export.
+func (s *slot) isPlacedByHand() bool { return s.has(keys.ByHand) || s.has(keys.ExportedHand) }
 
 // addExportedDepartures has a command give those of its request.
 func addExportedDepartures(cmd *wire.PermissionCommand, exported *picketv1.Departures) error {

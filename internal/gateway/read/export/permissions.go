@@ -145,25 +145,6 @@ func isFeedsParent(wish *wire.PermissionPin_Wish) bool {
 	return wish.Present && len(wish.Target) > 0 && picketv1.HeldChange_Reason(wish.Reason) != picketv1.HeldChange_REASON_GUESSED
 }
 
-// rejoinings returns a revoked membership for each source whose row would put its member behind the group's walls.
-func rejoinings(fact keys.Fact, pin *wire.PermissionPin) (changes []*picketv1.PermissionChange) {
-	if fact.Relation != keys.MemberOf {
-		return nil
-	}
-	sources := slices.Clone(pin.Agreed)
-	for _, wish := range pin.Wishes {
-		if wish.Restricts {
-			sources = append(sources, wish.Source)
-		}
-	}
-	for _, source := range sources {
-		change := fact.Change(true)
-		change.Source, change.Relayed = source, true
-		changes = append(changes, change)
-	}
-	return changes
-}
-
 func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermissionsRequest, op *wire.Op) error {
 	fact, err := keys.ParseFact(keys.Name(op.GetKey()), nil)
 	if err != nil {
@@ -173,10 +154,17 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	if err := pin.UnmarshalVT(op.GetValue()); err != nil {
 		return err
 	}
+	if exported := keys.ExportedPin(fact, &pin); len(exported) > 0 && !req.GetOnlyHeld() {
+		if fact.Relation == keys.Parent {
+			fact.Target = []byte(keys.AnyFolder)
+		}
+		change := fact.Change(false)
+		change.ExportedPin, page.Pins = exported, append(page.Pins, change)
+	}
 	isGrant, isClearance := fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf, fact.Relation == keys.Level && !fact.Restricts()
 	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() {
 		if isGrant || isClearance {
-			page.Revoked = append(append(page.Revoked, fact.Change(isGrant)), rejoinings(fact, &pin)...)
+			page.Revoked = append(page.Revoked, fact.Change(isGrant))
 		} else if fact.Relation == keys.Parent {
 			fact.Target = []byte(keys.AnyFolder)
 			if i := slices.IndexFunc(pin.Wishes, isFeedsParent); i >= 0 {
@@ -187,11 +175,6 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
-		if fact.Relation == keys.Parent && pin.Closed && isFeedsParent(wish) && !slices.Contains(pin.Agreed, wish.Source) && !req.GetOnlyHeld() {
-			closed := keys.Held(fact, wish).Change
-			closed.Relayed, page.Revoked = true, append(page.Revoked, closed)
-		}
-		held.BringsWalls = wish.Restricts && fact.Relation == keys.Parent
 		if held.Reason == picketv1.HeldChange_REASON_GUESSED && len(wish.Displaced) > 0 && !listsFolder(&pin, wish.Displaced) {
 			back := &wire.PermissionPin_Wish{Source: wish.Source, Reason: wish.Reason, Present: true, Target: wish.Displaced}
 			page.Held = append(page.Held, keys.Held(fact, back))

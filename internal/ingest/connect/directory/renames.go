@@ -92,7 +92,7 @@ func (p personal) addRevoked(change *picketv1.PermissionChange) {
 	if user := change.GetSetLevel().GetObject(); isUser(user) {
 		p.of(user).isLowered = true
 	}
-	if r := change.GetAdd(); isUser(r.GetSubject()) && !change.GetRelayed() {
+	if r := change.GetAdd(); isUser(r.GetSubject()) {
 		revocation := &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Remove{Remove: r}}
 		p.of(r.Subject).closings = slices.Insert(p.of(r.Subject).closings, 0, revocation) // a walls-only row may follow it
 	}

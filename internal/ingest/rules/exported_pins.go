@@ -1,0 +1,103 @@
+package rules
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"strings"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// An export has each pin whole, in a row that only the store reads. Every step for that slot carries it,
+// so that the load's own steps leave no trace in it, wherever the load is cut off.
+
+// An exportedPin has a rule that names its slot.
+type exportedPin struct {
+	Rule
+	encoded []byte
+}
+
+const pinSuffix = "_pin"
+
+var pinRelations = map[string]Relation{"viewer" + pinSuffix: Viewer, "member" + pinSuffix: Member, "parent" + pinSuffix: Parent, "level" + pinSuffix: Level}
+
+// sealPin adds a checksum, since a pin that is cut short may still be read, and hold back fewer.
+func sealPin(encoded []byte) string {
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(slices.Clip(encoded), crc32.ChecksumIEEE(encoded)))
+}
+
+// pinRows has in its last cells the viewer or member and a tilde, if there is one, and then the pin.
+func (s *State) pinRows() (rows []ExportedRow) {
+	if !s.DatesMissingRows { // the cluster's protocol is too early to load them
+		return nil
+	}
+	for _, pin := range s.pins {
+		cell := sealPin(pin.encoded)
+		if !pin.Relation.single() {
+			cell = pin.Subject + "~" + cell
+		}
+		if !pin.IsHold() {
+			rows = append(rows, ExportedRow{pin.Object, pin.Relation.String() + pinSuffix, cell})
+		}
+	}
+	return rows
+}
+
+func (s *Set) addPin(object string, relation Relation, cell string) error {
+	tilde := strings.LastIndexByte(cell, '~')
+	pin, sealed := &exportedPin{Rule: Rule{Object: object, Relation: relation, Subject: cell[:max(tilde, 0)]}}, cell[tilde+1:]
+	decoded, _ := base64.RawURLEncoding.DecodeString(sealed)
+	if pin.encoded = decoded[:max(len(decoded)-crc32.Size, 0)]; len(pin.encoded) == 0 || sealPin(pin.encoded) != sealed {
+		return errors.New("this pin has been changed or cut short: export it again")
+	}
+	if relation == Parent {
+		pin.Subject = "folder:" + keys.AnyFolder
+	}
+	change := pin.alone().Change()
+	if err := errors.Join(validate.PermissionChange(change), validate.ExportedPin(change)); err != nil {
+		return err
+	}
+	if other := s.pinOf(pin.Rule); other != nil && !bytes.Equal(other.encoded, pin.encoded) {
+		return errors.New("an earlier row has another pin for the same rule: load one export at a time")
+	}
+	s.exported.pins[pin.slot()] = pin
+	return nil
+}
+
+// alone returns the step that changes nothing but the pin.
+func (p *exportedPin) alone() Step { return Step{Rule: p.Rule, Remove: true, Relayed: true, pin: p} }
+
+func (s *Set) pins() map[slot]*exportedPin {
+	if s.exported == nil {
+		return nil
+	}
+	return s.exported.pins
+}
+
+func (s *Set) pinOf(r Rule) *exportedPin { return s.pins()[r.slot()] }
+
+// wantPins gives the files' pins to the steps, and a step to each other pin that the store lacks.
+func (d *Diff) wantPins() {
+	left := maps.Clone(d.wanted.pins())
+	if len(left) == 0 {
+		return
+	}
+	for _, steps := range [][]Step{d.Steps, d.claims} {
+		for i := range steps {
+			steps[i].pin = d.wanted.pinOf(steps[i].Rule)
+			delete(left, steps[i].slot())
+		}
+	}
+	for _, pin := range slices.SortedFunc(maps.Values(left), func(a, b *exportedPin) int { return CompareRules(a.Rule, b.Rule) }) {
+		isElsewhere := pin.Relation == Parent && d.current.parentOf(pin.Object) != d.wanted.parentOf(pin.Object)
+		if now := d.current.pins[pin.slot()]; !isElsewhere && (now == nil || !bytes.Equal(now.encoded, pin.encoded)) {
+			d.claims = push(d.claims, pin.alone())
+		}
+	}
+}
