@@ -12,6 +12,7 @@ import (
 
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // An export has each pin whole, in a row that only the store reads. Every step for that slot carries it,
@@ -26,6 +27,9 @@ type exportedPin struct {
 const pinSuffix = "_pin"
 
 var pinRelations = map[string]Relation{"viewer" + pinSuffix: Viewer, "member" + pinSuffix: Member, "parent" + pinSuffix: Parent, "level" + pinSuffix: Level}
+
+// barePin is that of a revocation which no feed has had a word on. The revocation's row says as much.
+var barePin, _ = (&wire.PermissionPin{Closed: true}).MarshalVT()
 
 // sealPin adds a checksum, since a pin that is cut short may still be read, and hold back fewer.
 func sealPin(encoded []byte) string {
@@ -42,7 +46,7 @@ func (s *State) pinRows() (rows []ExportedRow) {
 		if !pin.Relation.single() {
 			cell = pin.Subject + "~" + cell
 		}
-		if !pin.IsHold() {
+		if isImplied := bytes.Equal(pin.encoded, barePin) && !pin.Relation.single() && s.isRevoked(pin.Rule); !isImplied && !pin.IsHold() {
 			rows = append(rows, ExportedRow{pin.Object, pin.Relation.String() + pinSuffix, cell})
 		}
 	}
@@ -81,6 +85,13 @@ func (s *Set) pins() map[slot]*exportedPin {
 }
 
 func (s *Set) pinOf(r Rule) *exportedPin { return s.pins()[r.slot()] }
+
+// endsAgreement reports whether a revocation that comes without a pin, and so stands against every feed, finds one here that has agreed.
+func (d *Diff) endsAgreement(revocation Rule) bool {
+	var pin wire.PermissionPin
+	now := d.current.pins[revocation.slot()]
+	return now != nil && d.wanted.pinOf(revocation) == nil && pin.UnmarshalVT(now.encoded) == nil && len(pin.Agreed) > 0
+}
 
 // wantPins gives the files' pins to the steps, and a step to each other pin that the store lacks.
 func (d *Diff) wantPins() {

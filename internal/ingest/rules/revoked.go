@@ -56,7 +56,9 @@ func revocationOf(grant Rule) Step { return Step{Rule: grant.withSource(keys.ByH
 // wantRevocations makes those of the files that the store lacks. They come first, and so hold back a row that contradicts them.
 func (d *Diff) wantRevocations() {
 	d.revoked = map[slot]bool{}
-	d.Steps = slices.DeleteFunc(append(d.wanted.revocationSteps(), d.wanted.loweringSteps()...), func(s Step) bool { return d.current.isRevoked(s.Rule) })
+	d.Steps = slices.DeleteFunc(append(d.wanted.revocationSteps(), d.wanted.loweringSteps()...), func(s Step) bool {
+		return d.current.isRevoked(s.Rule) && (s.AtMost || !d.endsAgreement(s.Rule))
+	})
 	for _, r := range d.wanted.revocations {
 		if d.revoked[r.slot()] = true; r.Relation == Parent {
 			d.wantUnfiled(r)
