@@ -28,6 +28,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Fences for those who have nothing else to do](fences-for-the-idle.md)
 - [Late writes (promise 8)](late-writes.md)
 - [The mirror's tables: wide rules, long writes, dead names and loading](mirror-tables.md)
+- [Mirroring a directory](mirroring-a-directory.md)
 - [One gate](one-gate.md)
 - [Pages, and a cap on each document](pages.md)
 - [Reading the whole firm at one snapshot](questions-at-one-snapshot.md)
@@ -42,7 +43,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Stores and clusters
 
-- [A gateway's packets, on machines of their own](a-gateways-packets.md)
+- [A gateway's packets, on machines of their own: a small gain, and a miss](a-gateways-packets.md)
 - [One command for a lost host](a-lost-host.md)
 - [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
 - [What a write and an idle node cost](background-and-messages.md)
@@ -76,12 +77,14 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Starting with a majority](starting-with-a-majority.md)
 - [Building the store](store.md)
 - [The stores' side of loads, writes and restarts](stores-under-load.md)
+- [A costly search by words is striped across replicas](stripes-across-replicas.md)
 - [Work without a bound](work-without-a-bound.md)
 - [Zones and upgrades under load](zones-under-load.md)
 
 ## Permissions
 
 - [A revoked row stays out for 30 days after it has gone](a-revoked-row-waits-thirty-days.md)
+- [An export has its pins whole](an-export-has-its-pins-whole.md)
 - [An export keeps leavers out, and a lift chooses them as it would their copies](an-export-keeps-leavers-out.md)
 - [What does a sync do with a row that it can't read?](bad-rows.md)
 - [What holds up a store's small writes](bulk-beside-revocations.md)
@@ -207,6 +210,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Hybrid search cost far more than its two halves, and waited for the disk in its turn](hybrid-cost.md)
 - [Hybrid search in one pass](hybrid-in-one-pass.md)
 - [Hybrid search missed the chunks that are good in both ways](hybrid-recall.md)
+- [Hybrid search streams its signs, and its slowest calls](hybrid-streams-its-signs.md)
 - [Long vectors: check codes once, read the query's largest components, and borrow idle cores](long-vectors-columns.md)
 - [Long vectors: sign sketches in memory, codes on disk, and how far to walk](long-vectors.md)
 - [Recall for every kind of question](recall-for-every-question.md)
