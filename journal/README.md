@@ -49,6 +49,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [What a write and an idle node cost](background-and-messages.md)
 - [Bugs found by the tests against real processes](bugs-e2e.md)
 - [Checking the promises under faults, after zones, the time floor and relayed writes](checking-the-promises-under-faults.md)
+- [Connecting a share](connecting-a-share.md)
 - [Who dates the log](dating-the-log.md)
 - [Telling a dead connection from a slow call](dead-connections.md)
 - [Dropping the gates of earlier releases](dropping-old-gates.md)
@@ -179,6 +180,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Postings without decoding](postings-without-decoding.md)
 - [Postings](postings.md)
 - [Prefixes](prefixes.md)
+- [A typo in three rounds, where the gateway has time](surveys-on-suspicion.md)
 - [Synonyms](synonyms.md)
 - [The text in memory, in the room of the wordings](text-in-memory.md)
 - [The nearest chunk with the word was not on the first page](the-nearest-chunk-with-the-word.md)
@@ -280,6 +282,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [The new engines at full size](new-engines-at-full-size.md)
 - [Too much load, a step, and a gateway's restart](overload-and-restarts.md)
 - [Overload: shed for a queue, and never for a delay](overload-window.md)
+- [Admission that waits out stalls](patient-admission.md)
 - [Small tables for what most users see, and why a node was slower than its benchmark](popular-tables.md)
 - [A gateway's processors, and the cost of a reissue](processors-of-a-gateway.md)
 - [The rest of the tail at full size](tail-at-full-size.md)
