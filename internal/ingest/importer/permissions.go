@@ -33,7 +33,7 @@ func (l *loader) planRows(
 		return plan, err
 	}
 	l.report.Warnings = append(l.report.Warnings, warnings...)
-	if wanted.Rows() == 0 && !wanted.NeedsState() {
+	if wanted.AsksNothing() {
 		return plan, nil
 	}
 	inSteps := replacing || wanted.Rows() > validate.MaxItems

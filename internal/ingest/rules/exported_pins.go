@@ -84,6 +84,9 @@ func (s *Set) pins() map[slot]*exportedPin {
 	return s.exported.pins
 }
 
+// AsksNothing reports whether the set has no rule, revocation or pin.
+func (s *Set) AsksNothing() bool { return s.Rows()+len(s.pins()) == 0 }
+
 func (s *Set) pinOf(r Rule) *exportedPin { return s.pins()[r.slot()] }
 
 // endsAgreement reports whether a revocation that comes without a pin, and so stands against every feed, finds one here that has agreed.

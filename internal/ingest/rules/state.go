@@ -117,10 +117,10 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 		if err != nil {
 			return err
 		}
-		switch {
-		case rule.Relation == Level:
+		switch rule.Relation {
+		case Level:
 			s.lowered[rule.Object] = true
-		case rule.Relation == Parent:
+		case Parent:
 			s.unfiled.Put(rule)
 		default:
 			s.revoked.Put(rule)
