@@ -102,3 +102,16 @@ With the release first, 548 more runs before the fix were clean, five at a time 
 
 **Memory.** Marking first gathered every name, and then a record for each. It now marks each batch of 4,000 as the scan brings it, and reads first which have a mark,
 since most documents are in both stores. So its memory doesn't grow with the cluster.
+
+## A person's move, and the chaos run
+
+`picket chaos --upgrade-from` keeps 10 s of history, so `finalize` marked everything, and moves by hand closed what the checker's model opens: 466 observations in one run, and no leak.
+
+| option | verdict |
+| --- | --- |
+| Spare a person's move | No. The departure stands for an earlier move, which a feed may have made, and a person's move sheds no departure that a thing has |
+| Let the checker excuse an answer that is too closed | It would have to know which, or it excuses others |
+| Keep the run's whole history | No node would have to load afresh among mixed releases |
+| **The company's moves wait from `finalize` until the operator has lifted each folder's rows** | Chosen. The checker is unchanged, and proves that the lifts free everyone. With `--history-keep 1h` moves go on throughout |
+
+I first lifted `folder:picket-restored`, which matches nothing: each row is listed under the folder that had it.

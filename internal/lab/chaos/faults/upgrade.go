@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/chaos/command"
@@ -107,6 +108,24 @@ func (r *Rig) RollOut(ctx context.Context) error {
 	return err
 }
 
+// finalize leaves everything untraced unless the history is whole, and a move then closes what the checker's model opens.
+// So the operator lifts that before anything moves, and the checker excuses nothing.
+func (t *turn) finalize() error {
+	finalize := func() error { return t.picket.Insist(t.Rig.ctx, t.r, nil, "upgrade finalize") }
+	if t.clients == nil || t.clients.KeepsHistoryFor(10*time.Minute) { // longer than a command is repeated
+		return finalize()
+	}
+	return t.clients.WithoutMoves(func() error {
+		err := finalize()
+		for _, folder := range t.clients.Folders() { // nothing else is ever held back under these names
+			if err == nil {
+				err = t.picket.Insist(t.Rig.ctx, t.r, command.Says("no such change is held back"), "lift", folder)
+			}
+		}
+		return err
+	})
+}
+
 // upgrade restarts a node with the other build, one time in four the earlier. Once none runs that, it finalizes.
 func (t *turn) upgrade() error {
 	if t.earlierBinary == "" {
@@ -119,7 +138,7 @@ func (t *turn) upgrade() error {
 		t.finalizing.Store(true)
 		defer t.finalized.Store(true)
 		t.announce(nil, "is finalized")
-		return t.picket.Insist(t.Rig.ctx, t.r, nil, "upgrade finalize")
+		return t.finalize()
 	}
 	forward := t.r.IntN(4) > 0
 	nodes := t.rank(t.where(func(n *node) bool { return n.upgraded.Load() != forward }))

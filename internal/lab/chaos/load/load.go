@@ -51,6 +51,8 @@ type Load struct {
 	finished  finished
 	cases     atomic.Int64 // how many have been made
 	signingIn sync.Mutex
+	// moving is held for reading while a write that moves one of the company's things has no outcome.
+	moving sync.RWMutex
 
 	// The latest acknowledgments, whose tokens queries present.
 	lastPermissions, lastVersions, lastSnapshot, olderSnapshot atomic.Pointer[reply]

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	crand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
@@ -93,7 +94,43 @@ func (l *Load) changePermissions(r *rand.Rand) {
 		l.write(&picketv1.WritePermissionsRequest{Changes: changes, RequestId: crand.Text()})
 		return
 	}
-	l.follow(r, f, l.permit(changes...))
+	written := l.permitMoves(changes)
+	if written != nil {
+		l.follow(r, f, written)
+	}
+}
+
+// permitMoves leaves the moves out while WithoutMoves runs, and returns nil if no change is left.
+func (l *Load) permitMoves(changes []*picketv1.PermissionChange) *reply {
+	isMove := func(change *picketv1.PermissionChange) bool {
+		return cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation() == "parent"
+	}
+	if slices.ContainsFunc(changes, isMove) && l.moving.TryRLock() {
+		defer l.moving.RUnlock()
+	} else if changes = slices.DeleteFunc(changes, isMove); len(changes) == 0 {
+		return nil
+	}
+	return l.permit(changes...)
+}
+
+// WithoutMoves runs do while none of the company's documents and folders moves. All other writes go on.
+func (l *Load) WithoutMoves(do func() error) error {
+	l.moving.Lock()
+	defer l.moving.Unlock()
+	return do()
+}
+
+// Folders returns the company's.
+func (l *Load) Folders() (names []string) {
+	for n := range folders {
+		names = append(names, l.folder(n))
+	}
+	return names
+}
+
+// KeepsHistoryFor reports whether the cluster will still have the history of the whole run after some more time.
+func (l *Load) KeepsHistoryFor(more time.Duration) bool {
+	return history.Now().Sub(l.began)+more < l.config.HistoryKeep
 }
 
 func (l *Load) permissionChange(r *rand.Rand, f *file) *picketv1.PermissionChange {
