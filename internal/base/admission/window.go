@@ -172,7 +172,7 @@ func (w *window) resize(now time.Time) {
 		if now.Sub(w.opened) < coldFor { // it has joined windows that were narrow already, and took more than its part
 			w.rate, w.fullRate = w.rate/2, w.fullRate/2
 		}
-		w.firstRate = w.fullRate
+		w.firstRate, w.bestRate = w.fullRate, w.fullRate // refusals leave less than the best, and a full gateway reads few
 	}
 	kept := keptRate * w.fullRate * min(max(w.allowed, w.usual), lateBy*w.allowed)
 	w.narrow = max(leastNarrow, w.rate*w.allowed+increment, kept, leastRate*w.firstRate*w.usual)
