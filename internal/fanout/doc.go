@@ -6,7 +6,7 @@
 //
 // # Choosing a replica
 //
-// A call goes to the replica, among those that are up and fresh, that should answer soonest by its recent speed and
+// A call goes to the replica, among those that are up and not far behind, that should answer soonest by its recent speed and
 // the calls that it holds. Voters and serving copies count alike, and one in another zone as a quarter slower (zone.go).
 // The heaviest callers' searches, large content and puts each have a route of their own (route.go), so that they hold
 // up nobody else.

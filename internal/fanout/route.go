@@ -31,7 +31,7 @@ const (
 	// doubling is how many calls in flight make a replica count as twice as slow.
 	doubling = 6
 	// mostSharers bounds the calls that go to one replica in order to share a write. More would save
-	// little, and would queue there while other replicas idle.
+	// little, and would queue there while other replicas idle. None is shared with four times as many in flight.
 	mostSharers = 24
 	// A route is warm for warmTicks after searches have overlapped on it, which is within the 40 ms for which TCP delays
 	// acknowledging their reply. A call then carries that acknowledgment. So an idle, warm route counts as taking
@@ -77,7 +77,7 @@ func (r *route) cool() {
 
 // wait stands for how long a call would take there. It is under 1<<32.
 func (r *route) wait() int64 {
-	if unsent := r.unsent.Load(); unsent > 0 && unsent < mostSharers {
+	if unsent := r.unsent.Load(); unsent > 0 && unsent < mostSharers && r.inFlight.Load() < 4*mostSharers {
 		return 0
 	}
 	usual, inFlight := max(r.usual.Get(), time.Millisecond), r.inFlight.Load()

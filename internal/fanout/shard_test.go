@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestChooseWeighsSpeedAgainstLoad(t *testing.T) {
@@ -32,6 +33,33 @@ func TestChooseWeighsSpeedAgainstLoad(t *testing.T) {
 		slow.decayLatency()
 	}
 	require.Equal(t, 1, s.choose(lightRoute, 0, token.Pair{}), "the slow one gets another chance")
+}
+
+func TestAStaleReplicaRelievesAFreshOneUnlessItIsFarBehind(t *testing.T) {
+	fresh, stale := &replica{}, &replica{}
+	s := &shard{replicas: []*replica{fresh, stale}}
+	at := func(revision uint64) *wire.Progress { return &wire.Progress{Permissions: revision, Versions: revision} }
+	fresh.progress.Store(at(30))
+	stale.progress.Store(at(20))
+	s.freshest.Store(at(30))
+	s.earlier.Store(at(10))
+	busy := &fresh.routes[lightRoute]
+	busy.usual.Set(20 * time.Millisecond)
+	busy.inFlight.Store(2 * doubling)
+	require.Equal(t, 0, s.choose(lightRoute, 0, token.Pair{}), "it is only busy")
+
+	busy.usual.Set(slowest)
+	require.Equal(t, 1, s.choose(lightRoute, 0, token.Pair{}))
+	require.Equal(t, 0, s.choose(lightRoute, 0, pairOf(at(25))), "the search needs more")
+
+	busy.inFlight.Store(4 * mostSharers)
+	busy.unsent.Store(1)
+	require.Equal(t, 1, s.choose(lightRoute, 0, token.Pair{}), "a shared write is not worth that queue")
+
+	for _, earlier := range []*wire.Progress{at(25), nil} {
+		s.earlier.Store(earlier)
+		require.Equal(t, 0, s.choose(lightRoute, 0, token.Pair{}), "it is far behind, or may be")
+	}
 }
 
 func TestAShardHedgesOneCallInTen(t *testing.T) {
