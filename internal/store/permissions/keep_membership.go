@@ -1,6 +1,7 @@
 package permissions
 
 import (
+	"bytes"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
@@ -16,6 +17,16 @@ import (
 //   - Only its own lift or a rejoining ends it, and a wall that the group loses is copied then: see leaveWallToLeavers.
 //   - It is chosen for a lift, and its later copies are listed, by the source that took its member out: see keys.LeftBy.
 //   - An export carries it as it is: see relayKeptMembership.
+
+// keptMemberPrefix, a group and a user, in the bucket keys.Derived, say that the user may have only kept a membership of the group.
+// keptMembersKey says that every such membership is among them. The digit is the format's version.
+const keptMemberPrefix = "KeptMember1/"
+
+var keptMembersKey = keys.Derived.Key("KeptMembers1")
+
+func keptMemberKey(membership keys.Fact) []byte {
+	return indexKey(keptMemberPrefix, string(membership.Target), membership.Name())
+}
 
 // mostWallsCopied bounds the walls of one group that a user gets copies of, and so what leaving costs.
 const mostWallsCopied = 16
@@ -91,13 +102,14 @@ func (w *writer) endKeptMembership(before, after *slot, source string) {
 }
 
 // listIfOnlyKept lists a membership for lifting for just as long as it is only kept, however it came to be so.
-func (w *writer) listIfOnlyKept(s *slot) {
+func (w *writer) listIfOnlyKept(before, s *slot) {
+	if w.isOnlyKept(before) && !w.isOnlyKept(s) {
+		w.delete(keptMemberKey(s.fact))
+	}
 	switch {
 	case w.isOnlyKept(s):
 		s.deferEdit(edit{source: keys.ByHand}, kept)
-		if group := string(s.fact.Target); w.keptMembers != nil {
-			w.keptMembers[group] = append(w.keptMembers[group], s.fact.Name())
-		}
+		w.set(keptMemberKey(s.fact), nil)
 	case s.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.RulesProtocol && reason(s.requestOf(keys.ByHand).GetReason()) == kept:
 		s.dropRequest(keys.ByHand)
 	}
@@ -127,14 +139,30 @@ func (w *writer) livePrincipals(name string) map[string]bool {
 	}
 	found := map[string]bool{name: true}
 	for queue := []string{name}; len(queue) > 0; queue = queue[1:] {
-		for _, group := range w.targets(queue[0], keys.MemberOf) {
-			if !found[group] && w.isLive(w.load(keys.FactKey(queue[0], keys.MemberOf, group))) {
+		for _, group := range w.liveGroups(queue[0]) {
+			if !found[group] {
 				found[group] = true
 				queue = append(queue, group)
 			}
 		}
 	}
 	return found
+}
+
+// liveGroups loads only the memberships that may not be live, since a leaver has some sixty above them.
+func (w *writer) liveGroups(member string) (live []string) {
+	var doubted []string
+	prefix, doubtsAll := keys.FactKey(member, keys.MemberOf, ""), w.anyProvisional()
+	w.scan(prefix, func(key, value []byte) {
+		if group := string(key[len(prefix):]); doubtsAll || bytes.Contains(value, []byte(keys.Kept)) {
+			doubted = append(doubted, group)
+		} else {
+			live = append(live, group)
+		}
+	})
+	return append(live, slices.DeleteFunc(doubted, func(group string) bool {
+		return !w.isLive(w.load(keys.FactKey(member, keys.MemberOf, group)))
+	})...)
 }
 
 // coveredGroups returns the groups of whose walls a principal needs no copies.
@@ -164,15 +192,28 @@ func (w *writer) leaversBehind(wall *slot) []string {
 	if w.tx.Protocol() < wire.RulesProtocol || wall.fact.Relation != keys.Blocked || !isGroup(group) || isTempWallGroup(group) {
 		return nil
 	}
-	if w.keptMembers == nil { // each is listed, and so has a pin
-		w.keptMembers = map[string][]string{}
-		w.scan(keys.PinKey(keys.Principals.Key("")), func(key, _ []byte) {
-			if fact := w.parse(keys.Name(key), nil); fact.Relation == keys.MemberOf {
-				w.keptMembers[string(fact.Target)] = append(w.keptMembers[string(fact.Target)], fact.Name())
-			}
-		})
-	}
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(w.keptMembers[group]))), func(member string) bool {
+	w.indexKeptMembers()
+	return slices.DeleteFunc(w.suffixes(indexKey(keptMemberPrefix, group, "")), func(member string) bool {
 		return !w.isOnlyKept(w.load(keys.FactKey(member, keys.MemberOf, group)))
 	})
+}
+
+// indexKeptMembers finds, once in a store's life, those that were kept under an earlier protocol or have been restored.
+// Each is listed, and so has a pin with a request.
+func (w *writer) indexKeptMembers() {
+	if w.has(keptMembersKey) {
+		return
+	}
+	var found [][]byte
+	w.scan(keys.PinKey(keys.Principals.Key("")), func(key, value []byte) {
+		var pin wire.PermissionPin
+		w.fail(pin.UnmarshalVT(value))
+		if fact := w.parse(keys.Name(key), nil); fact.Relation == keys.MemberOf && len(pin.Wishes) > 0 {
+			found = append(found, keptMemberKey(fact))
+		}
+	})
+	for _, key := range found {
+		w.set(key, nil)
+	}
+	w.set(keptMembersKey, nil)
 }

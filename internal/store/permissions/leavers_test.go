@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func wallsAgainst(group string, n int) (rows []string) {
@@ -34,6 +35,35 @@ func TestLeavingCostsTheSameWhateverWallsTheGroupHas(t *testing.T) {
 		return reads
 	}
 	require.Equal(t, cost(17), cost(3000))
+}
+
+func TestEndingAWallCostsTheSameHoweverManyHaveLeftOtherGroups(t *testing.T) {
+	cost := func(leavers int) int {
+		f := newFixture(t, wallsAgainst("group:walled", 3)...)
+		f.write(&request{}, "-doc:0,blocked,group:walled")
+		for i := range leavers {
+			membership := fmt.Sprint("group:other,member,user:", i)
+			f.feed(membership)
+			f.write(&request{}, "-"+membership)
+		}
+		f.Reads = 0
+		f.write(&request{}, "-doc:1,blocked,group:walled")
+		return f.Reads
+	}
+	require.Equal(t, cost(1), cost(100))
+}
+
+func TestAMembershipThatProtocol7KeptOutlastsAWallsEnd(t *testing.T) {
+	f := newFixture(t, "doc:0,viewer,user:ben")
+	f.Protocol = keys.ReadersProtocol
+	walls := wallsAgainst("group:walled", 10_001)
+	f.feed(walls[:5000]...)
+	f.feed(append(walls[5000:], "group:walled,member,user:ben")...)
+	f.lack("group:walled,member,user:ben")
+	require.Len(t, f.state().Wishes, 1)
+	f.Protocol = wire.RulesProtocol
+	f.write(&request{}, "-doc:0,blocked,group:walled")
+	require.False(t, f.reads("ben", "doc:0"))
 }
 
 func TestAnEntryOfProtocol7StillCopiesEachWall(t *testing.T) {

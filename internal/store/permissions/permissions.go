@@ -149,8 +149,6 @@ type writer struct {
 	exclusionsIndexed bool
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
-	// keptMembers has, by group, those who may have kept a membership of it. It is nil until it is needed.
-	keptMembers map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
 	unknown, unproven []string
 	details           picketv1.WritePermissionsResponse

@@ -114,7 +114,7 @@ func (s *slot) describe() string {
 func (w *writer) store(before, after *slot) (differs bool) {
 	delete(w.walls.others, string(after.fact.Target))
 	after.takeKeptLevels(before)
-	w.listIfOnlyKept(after)
+	w.listIfOnlyKept(before, after)
 	if before.fact.Relation == keys.Blocked && before.present && !after.present {
 		defer w.leaveWallToLeavers(before)
 	}
