@@ -53,6 +53,8 @@ I had expected clumps of searches to use up the three at once, and spacing to be
 | CPU a search: gateways | 4.28, 4.30, 4.41 | 3.69, 3.93, 3.62 |
 | the version store | 0.62, 0.63, 0.69 | 1.10, 1.11, 1.10 |
 
+**At full size,** on another draw of machines and with other changes, a typical search's trail took 5.6 ms at 2,000 a second, and 7.7 at 3,000 on five gateways. The client's own trip took 4.0 and 5.4. `GetDocument`'s median was 11.6.
+
 So the CPU has moved, and hardly fallen. The three causes were changed together, and only the second has a figure of its own, from the simulation.
 
 **What stands in the way.** The aim of 4 ms is missed on a busy gateway. There the trail now takes the client's own trip and 1 to 2 ms, so it falls only as the gateway's queues do.
