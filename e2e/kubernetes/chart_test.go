@@ -30,7 +30,6 @@ func TestAnUpgradeReplacesEachPodInTurn(t *testing.T) {
 	})
 }
 
-// The stories follow each other on one cluster, since one takes long to start.
 func TestPodsComeAndGo(t *testing.T) {
 	unshared(t, func() {
 		s := newSite(t)
@@ -39,12 +38,23 @@ func TestPodsComeAndGo(t *testing.T) {
 		s.deleteAll()
 		s.deleteAll("--force", "--grace-period=0")
 		s.connect()
+	})
+}
+
+func TestTheClusterGrowsAndIsMended(t *testing.T) {
+	unshared(t, func() {
+		s := newSite(t)
+		s.install()
 		s.grow()
+		s.loseVolume()
 		s.loseZone()
 	})
 }
 
 func (s *site) install() {
+	_, err := try(s.picket("bundle", "--format", "values"), "helm", "template", chart, "--namespace", "other", "--set", "image=x", "--values", "-")
+	require.ErrorContains(s.t, err, "hosts are in the namespace search")
+
 	s.apply("image=picket:1", "monitoring.enabled=true", fmt.Sprint("readyDelaySeconds=", *readyDelay))
 	for _, p := range s.nodePods(12) {
 		require.True(s.t, strings.HasSuffix(p.Metadata.Name, "-"+zoneOf(p)+"-0"), "%s runs on %s", p.Metadata.Name, p.Spec.NodeName)
@@ -186,6 +196,19 @@ func (s *site) grow() {
 				machines = append(machines, p.Spec.NodeName)
 			}
 		}
+	})
+}
+
+// After a rotation a node's new keys are in its volume. It can lose that only because applying has renewed its Secret.
+func (s *site) loseVolume() {
+	s.underLoad(func(*load) {
+		s.picket("rotate", "certificates")
+		s.apply()
+		s.withoutPods(1, func() {
+			run(s.t, "", "kubectl", "delete", "--wait=false", "pvc/data-permissions-b-0", "pod/permissions-b-0")
+		}, func() {})
+		s.nodePods(13)
+		s.picket("status", "--wait", "1m")
 	})
 }
 

@@ -84,7 +84,7 @@ current-context: test`, apiServer, certificate, c.token, namespace))
 	shared := []string{"--kubeconfig=" + kubeconfig, "--leader-elect=false", "--secure-port=0"}
 	start("kube-scheduler", shared...)
 	start("kube-controller-manager", append(shared, "--kube-api-qps=500", "--pvclaimbinder-sync-period=1s",
-		"--controllers=statefulset,job,disruption,serviceaccount,garbagecollector,persistentvolume-binder,endpointslice")...)
+		"--controllers=statefulset,job,disruption,serviceaccount,garbagecollector,persistentvolume-binder,pvc-protection,endpointslice")...)
 	return c
 }
 

@@ -53,7 +53,7 @@ func fixtures() string {
 			metadata: {name: %[1]c-%[2]d, labels: {kubernetes.io/hostname: %[1]c-%[2]d, topology.kubernetes.io/zone: %[1]c}},
 			status: {allocatable: {cpu: 32, memory: 128Gi, pods: 20}}}`, 'a'+i/2, i%2))
 	}
-	for i, mode := range append(slices.Repeat([]string{"ReadWriteOnce"}, 17), "ReadWriteOncePod", "ReadWriteOncePod") {
+	for i, mode := range append(slices.Repeat([]string{"ReadWriteOnce"}, 18), "ReadWriteOncePod", "ReadWriteOncePod") {
 		items = append(items, fmt.Sprintf(`{apiVersion: v1, kind: PersistentVolume, metadata: {name: volume-%d},
 			spec: {capacity: {storage: 1Ti}, accessModes: [%s], hostPath: {path: /unused}}}`, i, mode))
 	}
