@@ -14,7 +14,7 @@ and took any queue that grew for 400 ms for an overload. A slow host makes such 
 
 ## The model
 
-`hosts_test.go` has three gateways with a processor each, and the slowest shard. Either is the bottleneck. A round's queueing takes in the gateway's waits and 10 ms of noise. Before is 8 seeds, and after 32.
+`hosts_test.go` has three gateways with a processor each, and the slowest shard. Either is the bottleneck. A round's queueing takes in the gateway's waits and 10 ms of noise. Before is 8 seeds, and after 24 to 32.
 
 | | before | after |
 | --- | --- | --- |
@@ -54,7 +54,20 @@ A backlog that is served, and no longer refused, also made the [shares' regulato
 Four shards, two gateways and the stores share four cores, and the driver has two more. Searches are by words, over HTTP/1.1 with the plain client. **The machine had a load of 50 to 340,** so the speed of those cores swung between runs.
 
 At 600 a second, about two thirds of the capacity, with a node paused for 100 to 400 ms every second, neither version refused a search. The p99 was 694, 1,843 and 572 ms before, and in turn 580, 1,052 and 475 after.
-So only the model shows the refusals and their mend.
+So here only the model shows the refusals and their mend. At full size, the first runs by words at 2,000 and 3,000 a second then had none.
+
+`picket bench --event burst`, in turn: the shares of the measured capacity inside 1 s and inside 80 ms, in percent.
+
+| | |
+| --- | --- |
+| before | 77, 6. 70, 26. 74, 6. 86, 40. 90, 52. 69, 2. 73, 13. 28, 9 |
+| the first version | 54, 0. 67, 5. 66, 1. 81, 11 |
+| with cuts by the quickest fifth | 77, 27. 87, 19. 71, 1 |
+| and the time before a burst kept apart | 64, 8. 61, 11. 57, 3 |
+| and the best rate reset at an overload's start | 65, 19. Another run measured a capacity of 116, and says nothing |
+
+**The noise is larger than the differences, but they lean against the new regulator.** A trace showed one cause. The best rate was still that of the capacity's measurement, and a full gateway read too few requests
+to seem pressed. So it decoded each before it refused it, and read still fewer. The last row mends that, and has not been timed on a quiet machine.
 
 ## What stands in the way
 
