@@ -37,8 +37,9 @@ connect:
 		xargs -L 1 -P 3 go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -"
 
 # Installs the chart on a real control plane, and runs its pods as processes. It needs root, iproute2 and micromamba.
+# Each test has a control plane and twelve nodes, so it gets four processors.
 kubernetes: bin/kubernetes
-	PATH="$(CURDIR)/bin/kubernetes/bin:$$PATH" go test -count 1 -tags kubernetes ./e2e/kubernetes
+	PATH="$(CURDIR)/bin/kubernetes/bin:$$PATH" go test -count 1 -timeout 30m -parallel $$((($$(nproc) + 3) / 4)) -tags kubernetes ./e2e/kubernetes
 
 bin/kubernetes:
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge \
