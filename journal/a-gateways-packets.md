@@ -1,7 +1,7 @@
-# A gateway's packets, on machines of their own: a small gain, and a miss
+# A gateway's packets, on machines of their own: a miss
 
 **Problem.** [At full size](where-the-time-goes.md) a gateway was 75% busy, half of it in the kernel and the tunnel. I set out to halve its CPU by sending fewer packets.
-**That guess was wrong.** A fifth of the packets are gone, and with them only 5% of the machine's CPU.
+**That guess was wrong.** Wider gaps between sends took a fifth of the packets, and only 5% of the machine's CPU. At full size they made searches slower, so they are [left as a patch](a-gateways-packets.crowd.patch).
 
 ## The questions
 
@@ -17,7 +17,7 @@ The smallest cluster that answers them has two gateways of 4 cores, ten store re
 
 1.5M typed chunks in 20 × 3 shards, three nodes to an index machine. One gateway got all the load, which was the reference's for one of six: 500 searches a second, or more, and a sixth of the churn.
 Stores asked for the reference's pace of 12 ms, and `leastInSlice` was 128. The gateway's host was a Zen 3, slower than the reference's, and other tenants took 0 to 27% of it. A handshake took 2.5 to 3 ms.
-[A patch](a-gateways-packets.patch) counts frames, writes and bare acknowledgments by method, and changes variant every 4 s, so variants took turns. The first second of each turn is left out.
+[A second patch](a-gateways-packets.patch), on top of that, counts frames, writes and bare acknowledgments by method, and changes variant every 4 s, so variants took turns. The first second of each turn is left out.
 A time is the median over a variant's seconds, of each second's p50 or p99. **Those follow the host's noise, by up to a fifth, and whole runs' p99s were 170 to 220 ms.** Counts hold to 3%.
 
 My first run loaded both gateways. That saturated the index machines, and showed nothing.
@@ -40,7 +40,7 @@ Most of their cost is probably waking up, which a steady stream has paid already
 
 A second, at 500 searches, before these changes and with the trail's new copy. *Least* is arithmetic, for sends 8 ms apart.
 
-| | writes | reads that got bytes | bare acknowledgments: in; out | least writes | now |
+| | writes | reads that got bytes | bare acknowledgments: in; out | least writes | with the patch |
 | --- | --: | --: | --- | --: | --: |
 | searches' 13,000 calls (18 MB out, 53 in), and 430 fetches | 4,810 | 4,380 | 420; 1,150 | 2,500 | 2,550 to 3,400 |
 | polls, with 600 checks of request ids | 830 | 950 | 35; 325 | 500 | the same |
@@ -67,7 +67,7 @@ CPU is in % of a core: all processes of the gateway's machine, and the mean inde
 | at 600 a second, 27 s each | | | | | |
 | --- | --: | --: | --: | --: | --- |
 | before | 4,590 | 11,400 | 318 | 49 | 66; 174 |
-| **the two in bold, and 24 calls to a write: chosen** | 2,580 | 9,000 | 302 | 46 | 68; 171 |
+| **the two in bold, and 24 calls to a write: chosen at first** | 2,580 | 9,000 | 302 | 46 | 68; 171 |
 | chosen, and replies held for 4 ms, not 2 | 2,560 | 8,900 | 310 | 46 | 65; 157 |
 | chosen, and a warm replica counts as taking 40% of its time, busy or not | 2,570 | 8,900 | 307 | 44 | 60; 149 |
 | chosen, and a search's third round cuts the gap to a quarter | 3,480 | 10,000 | 306 | 48 | 66; 150 |
@@ -76,6 +76,20 @@ At 500 a second, the wider gap alone took the times from 79; 178 to 63; 161, fro
 With under 80 calls under way nothing has changed. The last three rows may be better. I left them out because their gain is unproven, and the second would keep gateways on slow replicas longer.
 
 Reading and writing a socket no longer allocates, and a frame's memory isn't cleared before it is filled. That is 60 of a search's 1,700 allocations, and too little for the profile to show.
+
+## At full size, the old gap won
+
+I had chosen the wider gap on the figures above, where the gateway was nearly saturated. On the reference cluster at 3,000 a second, all gateways then changed variant together every 4 s. Two runs of 64 s, on noisy hosts.
+
+| p50; p99 | first run | second |
+| --- | --- | --- |
+| up to 8 ms, and pilots wait too; no early surveys then | 46.7; 206 | 40.0; 110 |
+| up to 8 ms | 47.6; 197 | 38.3; 121 |
+| **4 ms, as before: kept** | 42.2; 125 | 36.1; 112 |
+| 2 ms | 42.1; 305 | 40.6; 182 |
+
+The first run's quiet seconds fell on the last two rows. Still, 4 ms had the best median or near it both times, and is simpler. The wait also feeds itself, since it raises the count of calls under way that sets it.
+Of the changes to sending, only 24 calls to a write stays, which all four variants had. The patch may pay where gateways are saturated.
 
 ## What gained nothing
 

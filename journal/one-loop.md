@@ -52,7 +52,7 @@ For the others it is a guess. In the full-size corpus, 9% of typed searches have
 | off | 16% | 3.9 | 4 |
 | on | 57% | 3.6 | 4 |
 
-On, each of those 9% makes 21 more calls, and waits for them. At full size the gateways' packets are the limit, so it was off. It is now [on unless a gateway is packed](surveys-on-suspicion.md).
+On, each of those 9% makes 21 more calls, and waits for them. At full size the gateways' packets are the limit, so it was off. It is now [on](surveys-on-suspicion.md).
 
 I did not let shards say which spellings they have. A vocabulary has hidden words, and the saved round would tell of them.
 

@@ -53,7 +53,7 @@ Not taken: giving the processor up before each sync needs the runtime's private 
 
 ## A wider gap in a crowd, left as [a patch](spare-threads.patch)
 
-[A later entry](a-gateways-packets.md) times the spare threads and a wider gap on separate machines, and builds the gap in another way.
+[A later entry](a-gateways-packets.md) times the spare threads and a wider gap on separate machines. The threads help, and the gap lost.
 
 Calls by words leave every 4 ms on twenty shards, which is up to 5,000 writes a second. Late timers used to stretch that, and now won't. The patch widens the gap to 6 ms once 300 calls are under way.
 By arithmetic that saves a third of those writes, 8% of the machine, for 1 ms in each round. Here it showed nothing: three gateways side by side had too few calls under way (7,240 segments a second without it, and 7,220 and 7,340 with it),

@@ -1,15 +1,15 @@
-# A typo in three rounds, where the gateway has time
+# A typo in three rounds
 
 **Problem.** One search in twenty has a typo or a word that its user can't see. At full size those took 4.0 and 3.4 rounds, and 1.5 to 1.7 times the usual median, so in quiet seconds they are the p99.
 [The one loop](one-loop.md) could send their survey with the candidates, whenever a slice lacked a word. That was off, since about half of such words are only rare, and gateways lacked room for the packets.
 
-Two things have changed. Under load a survey's calls [share writes that leave anyway](a-gateways-packets.md), and the outbox knows when its gateway is short of time.
+But under load a survey's calls share writes that leave anyway, and [packets cost less than was thought](a-gateways-packets.md).
 
 | option | |
 | --- | --- |
 | Never, as before | A round more for the slowest searches |
-| Always | 3% more CPU on a gateway with little idle, where [time rises steeply](a-gateways-packets.md#what-stands-in-the-way) |
-| **Unless the outbox is packed,** which is from 160 calls under way | Chosen. Each gateway decides for itself |
+| Unless 160 calls are under way | Built with [the wider gap](a-gateways-packets.crowd.patch), and dropped with it. A reference gateway at 3,000 is past that, so it would gain nothing there |
+| **Always** | Chosen. It costs 3 to 4% of the CPU |
 
 A lone word has no samples, so the switch had left it at four rounds. A busy gateway gives it a pilot, and **a pilot that finds nothing now counts as an empty sample,** unless the search has a filter.
 No answer depends on any of this: a survey that wasn't needed is never read.
@@ -27,7 +27,6 @@ Two clusters side by side on one machine: 500,000 typed chunks in ten shards, 12
 | median, ms: all; a typo; a stranger's word | 10.1; 16.2; 13.4 | 10.6; 15.2; 13.8 |
 
 The first entry had 57% of typos in three rounds, without the lone words. I didn't run the two parts apart.
-**Nothing was timed on separate machines,** and here, where a round is mostly work, the times show no gain. A small slice lacks more words than a full one, so the cost may be lower at full size.
-A reference gateway at 500 a second is near 160 calls, so it will often be packed, and gain less.
+**It was not timed by itself on separate machines,** and here, where a round is mostly work, the times show no gain. A small slice lacks more words than a full one, so the cost may be lower at full size.
 
 What is left at four rounds is probably `context`, filters and wrong guesses at a spelling. The p99 of rounds is still 4.

@@ -94,10 +94,10 @@ func TestAGapIsShortenedForOneSendOnly(t *testing.T) {
 		began, sent := time.Now(), make(chan time.Duration, 4)
 		call := func(longest time.Duration) {
 			o.add(&route{}, flushFunc(func() { sent <- time.Since(began) }))
-			o.limit(longest)
+			o.shorten(longest)
 			o.send()
 		}
-		for _, longest := range []time.Duration{longestGap, longestGap, time.Millisecond, crowdGap} {
+		for _, longest := range []time.Duration{longestGap, longestGap, time.Millisecond, time.Hour} {
 			call(longest)
 		}
 		require.Zero(t, <-sent)
@@ -107,48 +107,4 @@ func TestAGapIsShortenedForOneSendOnly(t *testing.T) {
 		call(time.Hour)
 		require.Equal(t, time.Millisecond+longestGap, <-sent)
 	})
-}
-
-func TestACrowdWidensTheGapOfSearchesByWords(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		shards, underWay int
-		gap              time.Duration
-	}{{20, 10, 1500 * time.Microsecond}, {20, 60, 4 * ms}, {20, 120, 6 * ms}, {20, 1000, 8 * ms}, {5, 1000, 2 * ms}, {200, 1000, 8 * ms}} {
-		synctest.Test(t, func(t *testing.T) {
-			var o outbox
-			o.begin(c.underWay)
-			for range 1000 {
-				o.begin(c.shards)
-				o.end(c.shards)
-			}
-			began, sent := time.Now(), make(chan time.Duration, 2)
-			for range 2 {
-				o.add(&route{}, flushFunc(func() { sent <- time.Since(began) }))
-				o.limit(o.boundByWords(c.shards))
-				o.send()
-			}
-			require.Zero(t, <-sent)
-			require.InDelta(t, c.gap, <-sent, float64(time.Microsecond), "%+v", c)
-		})
-	}
-}
-
-func TestAnUrgentCallByWordsSharesASendOnlyWhileTheOutboxIsPacked(t *testing.T) {
-	for _, c := range []struct {
-		underWay       int
-		byWords, waits bool
-	}{{120, true, false}, {1000, true, true}, {1000, false, false}} {
-		runScript(t, 20, 1, func(s *script) {
-			s.outbox.begin(c.underWay)
-			for range 1000 {
-				s.outbox.begin(0)
-			}
-			flushed := s.outbox.lastSent
-			urgent := call{shard: s.layout.shards[0], method: wire.MethodSearch, urgent: true, byWords: c.byWords}
-			urgent.accept = func(int, []byte) error { return nil }
-			s.gather(s.t.Context(), Caller{}, []call{urgent})
-			require.Equal(s.t, c.waits, !s.outbox.lastSent.Equal(flushed), "%+v", c)
-		})
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -87,32 +86,6 @@ func TestEachKindOfSearchKeepsToItsRounds(t *testing.T) {
 			})
 		}
 	}
-}
-
-// A slice lacks two words, of which one is only rare.
-func TestAPackedGatewaySurveysOnlyOnceItMust(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.putClaims(true)
-		pack := func() {
-			var crowd sync.WaitGroup
-			for range 300 {
-				crowd.Go(func() {
-					s.service.Index.Search(s.t.Context(), s.layout, &wire.ShardSearchRequest{Vector: anyVector, Limit: 1}, pairAt(1))
-				})
-			}
-			crowd.Wait()
-		}
-		early, _ := s.waits(&request{Text: "hail celalr"})
-		pack()
-		late, waits := s.waits(&request{Text: "hail celalr"})
-		require.Equal(t, "Begin** Survey* Respell*", waits)
-		require.Equal(t, whole(early), whole(late))
-
-		pack()
-		calls := s.searches
-		s.waits(&request{Text: "hail cellar"})
-		require.Equal(t, 1+scriptShards, s.searches-calls)
-	})
 }
 
 func TestCallsSideBySideAreOneRoundHoweverLateTheyBegin(t *testing.T) {

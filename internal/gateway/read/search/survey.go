@@ -96,12 +96,10 @@ func (s *search) callsOf(of *survey) round {
 }
 
 // surveyEarly returns the calls of a survey to make with the candidates, if the samples lack a word. That spares a typo a round.
-// Unless the samples are of everything, about half of such words are only rare, so a packed gateway waits to know.
-// See journal/surveys-on-suspicion.md.
+// About half of such words are only rare, and their survey is never read. See journal/surveys-on-suspicion.md.
 func (s *search) surveyEarly(samples []keyword.Sample) round {
 	k := s.keywords
-	isSure := k.sampling != nil && k.sampling.IsOfAll()
-	if !s.seeksTypos() || !isSure && s.Index.IsPacked() {
+	if !s.seeksTypos() {
 		return nil
 	}
 	suspects := k.terms.Unsampled(k.text.words, samples)
