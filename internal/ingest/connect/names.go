@@ -1,5 +1,7 @@
 package connect
 
+import "larkmoor.example/picket/internal/schema/keys"
+
 // A share knows only SIDs, and a directory says who is in each. These names are where the two meet.
 // See journal/naming-a-sources-principals.md.
 
@@ -22,4 +24,4 @@ func DomainMark(domainSID string) string { return Principal(domainSID) + ":read"
 
 // RuleSource is the one source of every share's walls and every directory's memberships. Whoever leaves a group keeps the
 // walls that any other source has set against it. So under two names, a deny would outlast the membership that it came by.
-const RuleSource = "connect"
+const RuleSource = keys.ConnectSource

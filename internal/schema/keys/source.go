@@ -21,6 +21,8 @@ const (
 	DefaultSource = "default"
 	// FolderSource places files in folders that mirror their tree. It gives way to every other source.
 	FolderSource = "folders"
+	// ConnectSource has what picket connect has read at a share or a directory. Only it ends the walls that its memberships bring.
+	ConnectSource = "connect"
 	// Kept is the source of a wall or level that something kept when it left a group or folder.
 	Kept = "kept"
 	// KeptElsewhere stands for the source that took a leaver out of a group, where that was in another cluster or is unknown.

@@ -251,6 +251,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		w.fail(errNoRight(before.describe()))
 		return false
 	}
+	w.keepConnectedWalls(before, after, source)
 	if !after.sameFact(before) && w.isBlockedByOthers(after, e) {
 		after, deferred = before.clone(), true
 		after.deferEdit(e, pinned)

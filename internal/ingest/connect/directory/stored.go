@@ -86,7 +86,7 @@ func (l listing) addPage(w *wanted, page *picketv1.ListPermissionsResponse) {
 		case strings.HasPrefix(r.member, "user:"):
 			l.taken[r.member] = true
 		}
-		if isMembership && strings.HasPrefix(r.group, connect.Principal("")) && strings.HasSuffix(r.group, ":read") {
+		if change.GetAdd().GetRelation() == "member" && strings.HasPrefix(r.group, connect.Principal("")) && strings.HasSuffix(r.group, ":read") {
 			l.marks = append(l.marks, r)
 		}
 	}

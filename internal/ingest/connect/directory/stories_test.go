@@ -246,3 +246,43 @@ func TestAnAccountThatGetsItsNameBackInheritsNoGrant(t *testing.T) {
 	require.False(t, s.reads("ana", "own"))
 	require.Empty(t, s.pass().Warnings)
 }
+
+// No pass runs after the person's word, so the store alone must keep the denies.
+func TestWhatAPersonDoesToAMembershipEndsNoDeny(t *testing.T) {
+	ended := rule(sid("claims"), "member", sid("1"))
+	ended.GetAdd().Until = timestamppb.New(time.Unix(1, 0))
+	revoked := revocation(sid("claims"), "member", sid("1"))
+	for name, req := range map[string]*picketv1.WritePermissionsRequest{
+		"a revocation":                 {Changes: []*picketv1.PermissionChange{revoked}, KeepWalls: true},
+		"one that sheds walls":         {Changes: []*picketv1.PermissionChange{revoked}},
+		"two":                          {Changes: []*picketv1.PermissionChange{revoked, revoked}},
+		"a lift":                       {Changes: []*picketv1.PermissionChange{revoked}, Lift: true},
+		"a feed's removal":             {Changes: []*picketv1.PermissionChange{revoked}, Source: "hr"},
+		"an end":                       {Changes: []*picketv1.PermissionChange{ended}},
+		"a revocation of the end, too": {Changes: []*picketv1.PermissionChange{ended, revoked}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOffice(t)
+			_, err := s.store.WritePermissions(t.Context(), req)
+			require.NoError(t, err)
+			s.share("later", connect.Everyone, sid("claims"))
+			require.False(t, s.reads("ana", "claim"))
+			require.False(t, s.reads("ana", "audit"))
+			require.False(t, s.reads("ana", "later"))
+
+			s.setMember("claims", "1", false)
+			_, err = s.tryPass(false)
+			require.NoError(t, err)
+			require.True(t, s.reads("ana", "later"))
+		})
+	}
+}
+
+func TestADomainGoesToAnotherSourceAsTheErrorSays(t *testing.T) {
+	s := newOffice(t)
+	s.write("", revocation(connect.DomainMark(testDomain), "member", connect.Own("staff", "domain")))
+	s.config.Name = "people"
+	s.restart()
+	s.pass()
+	require.True(t, s.reads("ana", "claim"))
+}
