@@ -51,6 +51,22 @@ A wrong guess: that traversal would be the only difference between Samba and Win
 No answer of a server tells which it is, so the default is the narrower. Still unseen by any client are `valid users` in `smb.conf`, and a Unix list that has drifted from its descriptor.
 Nothing here has run against Windows itself.
 
+## What counts as read
+
+A second reading found these, each with a story that failed against Samba.
+
+| seen | now |
+| --- | --- |
+| A share whose top folder or own rules were narrowed to one person, and so refused the connector, failed each pass and served everybody for a day | A server that answers with a refusal shuts all. One that is down, lacks the share or refuses the login says nothing of the files, and the lease decides |
+| After one failed walk, later ones that broke off wrote none of the denies that they had seen, and none wrote a refusal | Both are written on the way |
+| A half-mounted share renewed its lease, so no alert told of it | It doesn't, nor does a folder whose listing broke off. A folder that refuses does: otherwise one private folder would close the share |
+| A purged file stayed in the copy, and only the command line said so, and only for the default folder | The gateway's receipt names the connector, and the next pass empties the file |
+
+Deleting a purged file from the copy would make it a missing file, whose retraction goes to its new neighbours. So it is emptied, and keeps its inode and date. If it moves or changes it is fetched again,
+for one import. A file with only some chunks retracted stays whole, since the importer may need to read it. A receipt can't confirm the erasure, because the cluster never hears of it.
+
+Thirty descriptors with generic rights, owners' rights, partial masks and well-known SIDs opened nothing that Samba refused, and all that they closed beyond it was listed.
+
 ## Speed
 
 The server, the connector and a cluster of four nodes shared four cores of a busy machine. The times are in [the reference](../docs/reference/connect.md#figures).
@@ -65,7 +81,8 @@ Samba spends about 0.24 ms of CPU on them, so 100,000 files need 6 s of these fo
 | Walk again while files are read and imported | A deny doesn't wait out a first pass. Those walks take much of the four cores, and so lengthen it |
 
 A deny within 5 s needs change notification, which means a change to the library or a second one. That would also spare the server, which a running connector keeps busy for two thirds of the time.
-Next in line is the import: any edit costs a second walk, and a listing of all the cluster's permissions.
+Next in line is the import: any edit costs a second walk. Taking moved walls back costs a listing of all the cluster's permissions, which at first followed every edit, with no walk beside it.
+Now walks go on during it, and without a move it gets a twentieth of the time. That was tested by counts, and not timed on a large cluster.
 
 Do gates slow a search? The same 100,000 documents were loaded with `viewer` and `inherit false`, and with `requires`, and searched in turn: three rounds, two users, medians of 60.
 

@@ -18,7 +18,7 @@ Every row that begins or ends is first made walls-only, which can only close. Th
 is within the new one. There is nothing to clean up, and no state of the connector's own. `TestAPassMayBeKilledAtAnyWrite` checks every state between two writes, and fails without the first step.
 
 The same step mends a leak that I found only by thinking through revocations. A person revokes a membership that the directory still has. The share then denies that group a file.
-The server refuses the user, and Picket, which has them in no such group, would not. So a row that is held back stays walls-only.
+The server refuses the user, and Picket, which has them in no such group, would not. So a row that is held back stays walls-only, and [the store sees to that at once](a-revoked-member-is-still-denied.md).
 
 An export forgets whose each row is, so in the cluster that imports it a leaver's row would be another source's, and stay. Hence the directory ends the grants of any row in its groups that it lacks, whoever has it.
 

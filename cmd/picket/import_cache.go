@@ -34,19 +34,11 @@ func cacheFlag(cmd *cobra.Command, target *clientFlags) func() string {
 
 // caveatsOfCaches names, for a purge's receipt, the caches that are in the default places of this host. The cluster knows of none.
 func caveatsOfCaches(cmd *cobra.Command) (caveats []string) {
-	var caches, copies []string
+	var caches []string
 	if dir, _ := cmd.Flags().GetString("dir"); dir != "" {
 		caches = []string{filepath.Join(dir, "import-cache")}
-		copies = []string{filepath.Join(dir, "connect")}
 	} else if home, err := os.UserCacheDir(); err == nil {
 		caches, _ = filepath.Glob(filepath.Join(home, "picket", "import-*")) // the pattern is sound
-		copies = []string{filepath.Join(home, "picket", "connect")}
-	}
-	for _, copied := range copies {
-		if _, err := os.Stat(copied); err == nil {
-			caveats = append(caveats, "picket connect keeps a plain copy of a share's files, and a cache, in "+copied+" or its --state. "+
-				"Delete the file at the share, wait for a pass, and then delete the folder cache there.")
-		}
 	}
 	for _, cache := range caches {
 		if _, err := os.Stat(cache); err == nil {

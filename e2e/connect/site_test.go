@@ -20,6 +20,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/lab/sambatest"
 )
@@ -151,6 +152,16 @@ func (s *site) served(user, name string) string {
 		chunks = append(chunks, chunk.GetText())
 	}
 	return strings.Join(chunks, "\n\n")
+}
+
+// lease returns the note of the share's last whole pass.
+func (s *site) lease() string {
+	s.t.Helper()
+	page, err := importer.Over(s.client).ListPermissions(s.t.Context(), &picketv1.ListPermissionsRequest{OnlyNotes: true})
+	require.NoError(s.t, err)
+	note := page.GetSourceNotes()[connect.NotePrefix+"claims"]
+	require.NotEmpty(s.t, note)
+	return string(note)
 }
 
 // isListed reports whether a report names a path, or a folder above it, as closed more.

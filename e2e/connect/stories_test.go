@@ -3,6 +3,7 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -37,6 +38,11 @@ var stories = []struct {
 	{"AReadChangesNoFile", aReadChangesNoFile},
 	{"OldTextGetsNoNewReaders", oldTextGetsNoNewReaders},
 	{"PeoplesWordLiesOnTop", peoplesWordLiesOnTop},
+	{"ARefusedShareCloses", aRefusedShareCloses},
+	{"AWalkThatBreaksOffStillCloses", aWalkThatBreaksOffStillCloses},
+	{"ADenyDoesNotWaitForAListing", aDenyDoesNotWaitForAListing},
+	{"OddRulesOpenNoMoreThanTheServer", oddRulesOpenNoMoreThanTheServer},
+	{"APurgeReachesTheCopy", aPurgeReachesTheCopy},
 }
 
 const (
@@ -113,10 +119,13 @@ func lagCloses(s *site, _ company) {
 	s.write("a.txt", letter, everyoneReads)
 	s.pass()
 	require.Equal(s.t, letter, s.served("ana", "a.txt"))
-	rig.Eventually(s.t, "a pass is quick enough to shorten the lease", func() bool {
-		_, err := s.tryPass("--max-lag", "2s")
-		return err == nil
-	})
+	for lag := 2 * time.Second; ; lag *= 2 { // a pass that takes longer than its lag leaves the lease as it was
+		_, err := s.tryPass("--max-lag", lag.String())
+		if err == nil {
+			break
+		}
+		require.ErrorContains(s.t, err, "longer than --max-lag")
+	}
 	s.picket("grant", "doc:claims/a.txt", "viewer", "user:ana")
 	rig.Eventually(s.t, "the source closes", func() bool { return s.served("ana", "a.txt") == "" })
 	s.pass()
@@ -158,7 +167,9 @@ func faultsOpenAndDeleteNothing(s *site, c company) {
 
 	s.admin.SetRules("private", c.only("ben"))
 	s.admin.SetRules("b.txt", c.only("ben"))
+	renewed := s.lease()
 	fails("nothing in claims/private is served")
+	require.NotEqual(t, renewed, s.lease())
 	require.Empty(t, s.served("ben", "private/a.txt")+s.served("ben", "b.txt"))
 	s.admin.SetRules("private", everyoneAll)
 	s.admin.SetRules("b.txt", everyoneAll)
@@ -166,7 +177,9 @@ func faultsOpenAndDeleteNothing(s *site, c company) {
 	disk, away := s.domain.Path(share, "disk"), s.domain.Path("away")
 	require.NoError(t, os.Rename(disk, away))
 	require.NoError(t, s.admin.Mkdir("disk", 0o777))
+	renewed = s.lease()
 	fails("is a disk not mounted?")
+	require.Equal(t, renewed, s.lease(), "half a share is not read whole")
 	require.Empty(t, s.served("ana", "disk/0.txt"))
 	require.Equal(t, secret, s.served("ana", "private/a.txt"))
 	require.NoError(t, os.Remove(disk))
@@ -214,14 +227,17 @@ type meddler struct {
 	filetree.Server
 	inWalk                 func([]*filetree.Entry)
 	afterRead, afterFolder func()
-	isDown                 bool
+	isDown, breaksOff      bool
+	// every is the connector's, or 0 for an hour. inListing comes before each listing of all permissions.
+	every     time.Duration
+	inListing func()
 }
 
 func (m *meddler) Walk(ctx context.Context, wants func(string) bool, found func([]*filetree.Entry)) error {
 	if m.isDown {
 		return io.ErrUnexpectedEOF
 	}
-	return m.Server.Walk(ctx, wants, func(entries []*filetree.Entry) {
+	err := m.Server.Walk(ctx, wants, func(entries []*filetree.Entry) {
 		if act := m.inWalk; act != nil {
 			m.inWalk = nil
 			act(entries)
@@ -231,6 +247,10 @@ func (m *meddler) Walk(ctx context.Context, wants func(string) bool, found func(
 			m.afterFolder()
 		}
 	})
+	if m.breaksOff {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 func (m *meddler) Open(ctx context.Context) (filetree.Reader, error) {
@@ -252,11 +272,24 @@ func (r meddlingReader) Read(ctx context.Context, e *filetree.Entry, to io.Write
 	return err
 }
 
+type meddlingCluster struct {
+	importer.Cluster
+	m *meddler
+}
+
+func (c meddlingCluster) ListPermissions(ctx context.Context, req *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error) {
+	if req.WithSources && req.PageToken == "" && c.m.inListing != nil {
+		c.m.inListing()
+	}
+	return c.Cluster.ListPermissions(ctx, req)
+}
+
 // meddled returns what makes a pass of one connector.
 func (s *site) meddled(m *meddler) func() (*connect.Report, error) {
 	config := connect.Config{
 		Name: "claims", URL: &url.URL{Scheme: "smb", Host: sambatest.Host, Path: s.share}, Login: connect.Login{User: s.account, Password: s.password},
-		Cluster: importer.Over(s.client), StateDir: s.state, Every: time.Hour, MaxLag: time.Hour, Progress: connect.Lines(io.Discard, time.Hour),
+		Cluster: meddlingCluster{importer.Over(s.client), m}, StateDir: s.state, Every: cmp.Or(m.every, time.Hour), MaxLag: time.Hour,
+		Progress: connect.Lines(io.Discard, time.Hour),
 	}
 	var err error
 	m.Server, err = smb.New(config, true)
@@ -369,4 +402,145 @@ func peoplesWordLiesOnTop(s *site, c company) {
 	s.pass()
 	require.Empty(t, s.served("ana", "18/b.txt"))
 	require.NotEmpty(t, s.served("ben", "18/b.txt"))
+}
+
+// Whoever locks a share down may well leave the connector's account out too.
+func aRefusedShareCloses(s *site, c company) {
+	t := s.t
+	s.account = "reader"
+	s.write("a.txt", letter, everyoneReads)
+	s.pass()
+	const open = "D:(A;;0x1f01ff;;;WD)"
+	defer s.domain.SetShareRules(s.share, open)
+	for _, lock := range []func(){
+		func() { s.admin.SetRules("", c.only("ben")) },
+		func() { s.domain.SetShareRules(s.share, "D:(A;;0x1200a9;;;"+c.sids["ben"]+")") },
+	} {
+		lock()
+		renewed := s.lease()
+		_, err := s.tryPass()
+		require.Empty(t, s.served("ana", "a.txt"))
+		require.ErrorContains(t, err, "nothing is served")
+		require.Equal(t, renewed, s.lease())
+
+		s.domain.SetShareRules(s.share, open)
+		s.admin.SetRules("", everyoneAll)
+		require.Zero(t, s.pass().Counts["read"])
+		require.Equal(t, letter, s.served("ana", "a.txt"))
+	}
+}
+
+func aWalkThatBreaksOffStillCloses(s *site, c company) {
+	t := s.t
+	s.account = "reader"
+	s.write("a.txt", letter, everyoneReads)
+	s.write("b.txt", secret, everyoneReads)
+	m := &meddler{}
+	pass := s.meddled(m)
+	_, err := pass()
+	require.NoError(t, err)
+	m.breaksOff = true
+	renewed := s.lease()
+	for _, change := range [][2]string{{"a.txt", "reader"}, {"b.txt", "ben"}} { // the second's rules can't be read
+		s.admin.SetRules(change[0], c.only(change[1]))
+		_, err = pass()
+		require.Error(t, err)
+		require.Empty(t, s.served("ana", change[0]))
+	}
+	require.Equal(t, renewed, s.lease())
+}
+
+func aPurgeReachesTheCopy(s *site, _ company) {
+	t := s.t
+	s.write("a.txt", letter, everyoneReads)
+	s.write("17/b.txt", secret, everyoneReads)
+	s.pass()
+	s.picket("retract", "claims/17/b.txt")
+	require.Contains(t, s.picket("purge", "claims/17/b.txt"), "The connector of the source claims")
+	pass := func(read int) {
+		t.Helper()
+		require.Equal(t, read, s.pass().Counts["read"])
+		require.NoError(t, filepath.WalkDir(s.state, func(name string, _ os.DirEntry, err error) error {
+			text, _ := os.ReadFile(name)
+			require.NotContains(t, string(text), secret, name)
+			return err
+		}))
+		require.Equal(t, letter, s.served("ana", "a.txt"))
+	}
+	pass(0)
+	s.write("c.txt", "The roof has lost four tiles in the storm.", everyoneReads)
+	pass(1)
+	pass(0)
+
+	// The retraction goes on following the file, and its text.
+	require.NoError(t, s.admin.Rename("17", "18"))
+	pass(1)
+	require.Empty(t, s.served("ana", "18/b.txt"))
+	s.write("18/b.txt", secret+" He denies it.", "")
+	pass(1)
+	require.Empty(t, s.served("ana", "18/b.txt"))
+	s.write("copy.txt", secret, everyoneReads)
+	s.pass()
+	require.Empty(t, s.served("ana", "copy.txt"))
+	s.write("saved.txt", secret+" The police were told on the same day.", everyoneReads)
+	require.NoError(t, s.admin.Remove("18/b.txt"))
+	require.NoError(t, s.admin.Remove("copy.txt"))
+	s.pass()
+	require.NotContains(t, s.served("ana", "saved.txt"), secret)
+}
+
+func aDenyDoesNotWaitForAListing(s *site, c company) {
+	s.write("a.txt", letter, everyoneReads)
+	s.write("b.txt", secret, "D:P(D;;FA;;;"+c.sids["temps"]+")(A;;FR;;;WD)")
+	s.pass()
+	require.NoError(s.t, s.admin.Rename("b.txt", "c.txt"))
+	listings := 0
+	s.passWith(&meddler{every: 50 * time.Millisecond, inListing: func() {
+		listings++
+		s.admin.SetRules("a.txt", c.only("ben"))
+		assert.Eventually(s.t, func() bool { return s.served("ana", "a.txt") == "" }, rig.Patience, 20*time.Millisecond)
+	}})
+	require.Equal(s.t, 1, listings)
+}
+
+// These have what the nights' rules lack. Ana is in "legal", and ben in no group.
+func oddRulesOpenNoMoreThanTheServer(s *site, c company) {
+	t := s.t
+	s.flags = []string{"--windows"}
+	s.domain.SetMember("legal", "ana", true)
+	defer s.domain.SetMember("legal", "ana", false)
+	s.readDirectory()
+	var long strings.Builder
+	for i := range 60 {
+		fmt.Fprintf(&long, "(A;;FR;;;%s-%d)", sambatest.SID, 9000+i)
+	}
+	names := strings.NewReplacer("ana", c.sids["ana"], "legal", c.sids["legal"])
+	odd := []string{
+		"D:P(D;;GR;;;legal)(A;;FR;;;WD)", "D:P(D;;GA;;;legal)(A;;FR;;;WD)", "D:P(A;;GR;;;legal)", "D:P(A;;GA;;;WD)",
+		"D:P(D;;0x100000;;;legal)(A;;FR;;;WD)", "D:P(D;;0x80;;;legal)(A;;FR;;;WD)", "D:P(D;;0x8;;;ana)(A;;FR;;;legal)",
+		"D:P(A;;0x1;;;ana)(A;;0x120088;;;legal)", "D:P(A;;0x1;;;legal)(D;;0x1;;;ana)(A;;FR;;;WD)", "D:P(A;;0x0;;;WD)",
+		"O:legalD:P(A;;FR;;;S-1-3-4)", "O:legalD:P(D;;FR;;;S-1-3-4)(A;;FR;;;WD)", "O:anaD:P(D;;0x20000;;;WD)(A;;FR;;;WD)",
+		"O:anaD:P(A;;0x100089;;;WD)", "O:anaD:P(A;;0x2;;;S-1-3-4)(A;;0x100089;;;WD)", "O:anaD:P(D;;FR;;;S-1-3-0)(A;;FR;;;WD)",
+		"O:anaG:legalD:P(D;;FR;;;S-1-3-1)(A;;FR;;;WD)", "D:P(D;IO;FA;;;legal)(A;;FR;;;WD)", "D:P(A;IO;FR;;;WD)", "D:P(D;OICIIO;FA;;;legal)(A;;FR;;;WD)",
+		"D:(A;;FR;;;ana)(D;ID;FA;;;legal)(A;ID;FR;;;WD)", "D:P(D;;FA;;;S-1-5-2)(A;;FR;;;WD)", "D:P(D;;FA;;;S-1-5-4)(A;;FR;;;WD)",
+		"D:P(D;;FA;;;S-1-5-64-10)(A;;FR;;;WD)", "D:P(D;;FA;;;S-1-5-15)(A;;FR;;;WD)", "D:P(D;;FA;;;S-1-2-0)(A;;FR;;;WD)",
+		"D:P(D;;FA;;;S-1-5-32-554)(A;;FR;;;WD)", "D:P(D;;FA;;;" + sambatest.DomainUsers + ")(A;;FR;;;ana)",
+		"D:P(D;;FA;;;legal)" + long.String() + "(A;;FR;;;WD)", "D:P" + long.String() + "(A;;FR;;;legal)",
+	}
+	for i, rules := range odd {
+		s.write(fmt.Sprint(i, ".txt"), fmt.Sprint(letter, i), names.Replace(rules))
+	}
+	report := s.pass()
+	for _, user := range []string{"ana", "ben"} {
+		share, err := s.domain.Mount(user, s.share)
+		require.NoError(t, err)
+		defer share.Close()
+		for i, rules := range odd {
+			name := fmt.Sprint(i, ".txt")
+			_, err := share.ReadFile(name)
+			isServed := s.served(user, name) != ""
+			assert.False(t, isServed && err != nil, "%s is served %s", user, rules)
+			assert.False(t, !isServed && err == nil && !isListed(report, name), "%s is kept from %s, unlisted", user, rules)
+		}
+	}
 }

@@ -113,6 +113,7 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	if putAgain {
 		receipt.Caveats = append(receipt.Caveats, "The document has been put again since, and that version is not purged.")
 	}
+	receipt.Caveats = append(receipt.Caveats, svc.caveatsOfConnectors(ctx, append([]string{id}, purge.Others...))...)
 	receipt.Caveats = append(receipt.Caveats, caveatsOfFormerDisks(svc.Cluster.Config())...)
 	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
 	for _, b := range backups {
@@ -147,6 +148,30 @@ func caveatOfArchive(b *wire.BackupRecord, purge *wire.PurgeRecord) []string {
 	lapses := time.UnixMicro(purge.Time).Add(time.Duration(b.LapseMs) * time.Millisecond).UTC().Format(time.RFC3339)
 	return []string{fmt.Sprintf("The archive at %s may have it, encrypted. If this cluster goes on keeping that, it lapses "+
 		"there at about %s, and the receipt then no longer names the archive.", b.Path, lapses)}
+}
+
+// caveatsOfConnectors names the shares among some ids' roots. A share's top requires its lease from before its first import.
+// No purge waits for the permission store: if that is silent, any root may be a share's.
+func (svc *Service) caveatsOfConnectors(ctx context.Context, ids []string) (caveats []string) {
+	ctx, cancel := context.WithTimeout(ctx, remainsTimeout)
+	defer cancel()
+	seen := map[string]bool{}
+	for _, id := range ids {
+		root, _, hasRoot := strings.Cut(id, "/")
+		if !hasRoot || seen[root] {
+			continue
+		}
+		seen[root] = true
+		key := keys.FactKey("folder:"+root, keys.Requires, keys.ConnectGroupPrefix+root)
+		if ops, err := svc.GetLatest(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{key}}); err != nil {
+			caveats = append(caveats, fmt.Sprintf("If %s is a connected share, its connector may have a copy. The permission store can't say now.", root))
+		} else if len(ops) > 0 {
+			caveats = append(caveats, fmt.Sprintf("The connector of the source %s has a plain copy of the file in its --state, which "+
+				"its next whole pass erases. The folder cache there may keep hashes of its sentences, and its text, encrypted with a key "+
+				"that comes from the file; you may delete that folder. Picket deletes nothing at the share.", root))
+		}
+	}
+	return caveats
 }
 
 // caveatsOfFormerDisks names the places that index nodes have left. A repair leaves one unasked, and the node keeps its name.

@@ -13,7 +13,7 @@ const Everyone = "group:sid:S-1-1-0"
 func Principal(sid string) string { return "group:sid:" + sid }
 
 // Lease returns the group whose one membership ends when the source has not been read for its MaxLag.
-func Lease(source string) string { return "group:connect:" + source }
+func Lease(source string) string { return keys.ConnectGroupPrefix + source }
 
 // Own returns the name of a group that a source has made for its own use.
 func Own(source, name string) string { return Lease(source) + ":" + name }

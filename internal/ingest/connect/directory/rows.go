@@ -14,6 +14,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
@@ -48,7 +49,7 @@ func add(r *picketv1.Relationship) *picketv1.PermissionChange {
 const (
 	memberWalls = "member_walls"
 	// ownPrefix begins every name that connect.Own or connect.Lease gives.
-	ownPrefix = "group:connect:"
+	ownPrefix = keys.ConnectGroupPrefix
 	// These begin a source's own names for a plain directory's entries, and for its settings.
 	uuidPrefix, scopePrefix = "id:", "scope:"
 )

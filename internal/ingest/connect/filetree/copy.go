@@ -26,6 +26,8 @@ type localCopy struct {
 	dir string
 	// found has what lies in the folders files and aside, by its path from dir.
 	found map[string]localFile
+	// retracted has the paths whose documents are retracted whole, as every purged one is. Their files are kept empty.
+	retracted map[string]bool
 
 	mu      sync.Mutex
 	state   copyState
@@ -67,9 +69,9 @@ func describe(info fs.FileInfo) localFile {
 	return localFile{info.Sys().(*syscall.Stat_t).Ino, info.IsDir(), info.Size(), info.ModTime().UnixNano()}
 }
 
-// matches guards against an inode that has been used again, and a write that was cut short.
+// matches guards against an inode that has been used again, and a write that was cut short. A file that was erased matches.
 func (r record) matches(f localFile, isDir bool) bool {
-	return r.Inode == f.inode && isDir == f.isDir && (isDir || r.Stamp.Size == f.size && r.Stamp.Modified == f.modified)
+	return r.Inode == f.inode && isDir == f.isDir && (isDir || (r.Stamp.Size == f.size || f.size == 0) && r.Stamp.Modified == f.modified)
 }
 
 func openCopy(dir string) (*localCopy, error) {
@@ -139,10 +141,29 @@ func (c *localCopy) scan() error {
 	return nil
 }
 
-// has reports whether a file's place has the bytes that an entry stands for.
+// has reports whether a file's place has the bytes that an entry stands for, or needn't have them.
+// So a file that was erased is fetched again if it moves, and the import can carry its retraction.
 func (c *localCopy) has(name string, e *Entry) bool {
 	r, isKnown := c.state.Records[e.Identity]
-	return isKnown && r.matches(c.found[placeOf(name)], false) && r.Stamp.hasBytesOf(e.Stamp)
+	f := c.found[placeOf(name)]
+	return isKnown && r.matches(f, false) && r.Stamp.hasBytesOf(e.Stamp) && (f.size == r.Stamp.Size || c.retracted[name])
+}
+
+// erase empties the files of the retracted documents. Each keeps its inode and date, by which it is still known.
+func (c *localCopy) erase(retracted map[string]bool) error {
+	c.retracted = retracted
+	for name := range retracted {
+		f, place := c.found[placeOf(name)], c.at(placeOf(name))
+		if f.isDir || f.size == 0 {
+			continue
+		}
+		if err := errors.Join(os.Truncate(place, 0), os.Chtimes(place, time.Time{}, time.Unix(0, f.modified))); err != nil {
+			return err
+		}
+		f.size = 0
+		c.found[placeOf(name)] = f
+	}
+	return nil
 }
 
 // files returns the paths that an import would find.

@@ -36,7 +36,7 @@ func (p *pass) follow(ctx context.Context, l listing) (err error) {
 	}
 	gone := c.gone(l)
 	if problem := p.guard(l, gone, lacking); problem != "" {
-		p.report.Problems, gone = append(p.report.Problems, problem), nil
+		p.report.Problems, p.isPartial, gone = append(p.report.Problems, problem), true, nil
 	}
 	p.removed = len(gone)
 	if err := errors.Join(err, c.remove(gone)); err != nil {

@@ -20,6 +20,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	rpc "connectrpc.com/connect"
 
@@ -45,9 +46,14 @@ type Source struct {
 	// written counts a pass's changes of rules, and token covers them.
 	written int
 	token   string
+	// reclaimAt is when an import next looks for walls to reclaim, even if nothing has moved.
+	reclaimAt time.Time
 }
 
-var errScopes = errors.New("the key needs the scopes documents, permissions and lift")
+var (
+	errScopes  = errors.New("the key needs the scopes documents, permissions and lift")
+	errPartial = errors.New("the share was not read whole, and closes after --max-lag unless it is")
+)
 
 // New takes the options by which files are read.
 func New(config connect.Config, server Server, options importer.Options) (*Source, error) {
@@ -76,6 +82,8 @@ type pass struct {
 	// unread says why some files could not be fetched.
 	unread                  map[string]Unreadable
 	fetched, moved, removed int
+	// isPartial says that some of the server seems to be missing, or that a folder's listing broke off.
+	isPartial bool
 }
 
 // Pass implements connect.Source.
@@ -83,16 +91,16 @@ func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
 	s.written, s.token = 0, ""
 	p := &pass{Source: s, unread: map[string]Unreadable{}}
 	if err := p.run(ctx); err != nil {
-		s.view = nil
 		if rpc.CodeOf(err) == rpc.CodePermissionDenied {
 			err = fmt.Errorf("%w; %w", err, errScopes)
 		}
 		return nil, err
 	}
-	if len(p.latest) == 0 && len(p.report.Problems) > 0 {
-		return nil, errors.New(p.report.Problems[0])
+	err := p.describe(ctx)
+	if p.isPartial {
+		err = errors.Join(err, errPartial)
 	}
-	return &p.report, p.describe(ctx)
+	return &p.report, err
 }
 
 func (p *pass) run(ctx context.Context) error {
@@ -102,6 +110,7 @@ func (p *pass) run(ctx context.Context) error {
 	if err := p.closeByLatest(ctx); err != nil {
 		return err
 	}
+	p.copy.retracted = p.view.retracted
 	if err := p.watching(ctx, func() error { return p.follow(ctx, p.walks[0]) }); err != nil {
 		return err
 	}

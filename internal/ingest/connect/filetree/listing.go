@@ -16,6 +16,7 @@ import (
 type Server interface {
 	// Walk lists every folder, and the files whose names are wanted. It must read each file's stamp before its rule.
 	// It tells of entries as it goes, from any goroutine. A folder may still be refused afterwards.
+	// It returns an Unreadable if the server has answered, and refuses the account the whole tree or its rules.
 	Walk(ctx context.Context, wants func(name string) bool, found func([]*Entry)) error
 	// Open returns a reader for one goroutine.
 	Open(ctx context.Context) (Reader, error)
@@ -35,6 +36,9 @@ func (u Unreadable) Error() string { return string(u) }
 
 // ErrChanging is the reason of a file that has changed between two looks at it.
 const ErrChanging = Unreadable("it changed while it was read, and waits for the next pass")
+
+// ErrBrokeOff is the reason of a folder that the server has not refused, and has yet failed to list.
+const ErrBrokeOff = Unreadable("the server broke off its listing")
 
 // An Entry is a file or folder.
 type Entry struct {

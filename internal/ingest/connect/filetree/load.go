@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/importer"
 )
 
@@ -55,16 +56,40 @@ func (p *pass) load(ctx context.Context) (err error) {
 		if err := p.watching(ctx, func() error { return p.importCopy(ctx, last) }); err != nil {
 			return err
 		}
+		if err := p.reclaim(ctx); err != nil {
+			return err
+		}
 	}
 	if p.view, err = p.look(ctx, before, p.copy.files()); err != nil {
 		return err
 	}
-	if err := p.reclaim(ctx); err != nil {
+	if err := p.copy.erase(p.view.retracted); err != nil {
 		return err
 	}
 	last.Digest, p.options.Retry = p.digest(), false
 	p.copy.state.Import, p.copy.isDirty = last, true
 	return p.copy.save()
+}
+
+// reclaim goes on closing while it lists. Unless something has moved, it takes a twentieth of the time at most.
+func (p *pass) reclaim(ctx context.Context) error {
+	began := time.Now()
+	if began.Before(p.reclaimAt) || !p.view.hasWalls() {
+		return nil
+	}
+	var changes []*picketv1.PermissionChange
+	err := p.watching(ctx, func() (err error) {
+		changes, err = p.reclaims(ctx)
+		return err
+	})
+	if err == nil {
+		err = p.write(ctx, "", changes)
+	}
+	if err == nil {
+		const restFactor = 20
+		p.reclaimAt = time.Now().Add(restFactor * time.Since(began))
+	}
+	return err
 }
 
 func (p *pass) importCopy(ctx context.Context, into *imported) error {
@@ -77,6 +102,9 @@ func (p *pass) importCopy(ctx context.Context, into *imported) error {
 		options.Tree.MaxRemovals = new(1 << 30)
 	}
 	r, err := importer.Import(ctx, p.Cluster, []string{p.copy.at(filesFolder)}, options)
+	if r == nil || r.Moved+p.moved > 0 {
+		p.reclaimAt = time.Time{}
+	}
 	if r == nil {
 		return err
 	}

@@ -24,6 +24,7 @@ func (p *pass) describe(ctx context.Context) error {
 		if e.Refused != "" {
 			r.CloseMore(string(e.Refused), id)
 			if e.IsDir {
+				p.isPartial = p.isPartial || e.Refused == ErrBrokeOff
 				r.Problems = append(r.Problems, fmt.Sprintf("nothing in %s is served, since %s", id, e.Refused))
 			}
 		}
@@ -33,6 +34,7 @@ func (p *pass) describe(ctx context.Context) error {
 		files++
 		d, isCopied := demands[name]
 		switch _, isUnloaded := slices.BinarySearch(p.copy.state.Import.Unloaded, id); {
+		case p.view.retracted[name]:
 		case isUnloaded:
 			r.CloseMore("it gives no text", id)
 		case d.isShut || !isCopied:

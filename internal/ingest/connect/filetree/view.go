@@ -20,6 +20,8 @@ import (
 type view struct {
 	// served has the paths of the documents that are not withdrawn, and of which some text may be or become visible.
 	served map[string]bool
+	// retracted has those of the documents that are retracted whole.
+	retracted map[string]bool
 	// access is by object.
 	access map[string]*picketv1.ObjectAccess
 	// digest stands for the documents' records, their places, and how many walls others have put on them.
@@ -31,7 +33,7 @@ func (s *Source) folderObject(name string) string { return "folder:" + path.Join
 
 // look describes the served documents, some other files, and the folders above them all.
 func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, error) {
-	v := &view{served: map[string]bool{}, access: map[string]*picketv1.ObjectAccess{}}
+	v := &view{served: map[string]bool{}, retracted: map[string]bool{}, access: map[string]*picketv1.ObjectAccess{}}
 	for req := (&picketv1.DescribeDocumentsRequest{Prefix: s.Name + "/"}); ; {
 		page, err := connect.Patiently(ctx, s.Cluster.DescribeDocuments, req)
 		if err != nil {
@@ -41,7 +43,10 @@ func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, er
 			record, _ := doc.MarshalVT() // this type always encodes
 			v.digest += xxh3.Hash(record)
 			if doc.GetVersion() > 0 && !doc.GetWithdrawn() {
-				v.served[strings.TrimPrefix(doc.GetId(), req.Prefix)] = true
+				name := strings.TrimPrefix(doc.GetId(), req.Prefix)
+				if v.served[name] = true; doc.GetRetracted() {
+					v.retracted[name] = true
+				}
 			}
 		}
 		if req.Page = page.GetNextPage(); req.Page == 0 {
@@ -217,30 +222,31 @@ func (s *Source) write(ctx context.Context, source string, changes []*picketv1.P
 	return nil
 }
 
-// reclaim makes the source's walls its own again where a move or a catch-up has made them a person's.
-// Otherwise whoever left a denied group would keep its wall.
-func (s *Source) reclaim(ctx context.Context) error {
-	hasWalls := false
-	for _, object := range s.view.access {
-		hasWalls = hasWalls || len(object.GetBlocked()) > 0
-	}
-	var changes []*picketv1.PermissionChange
-	for req := (&picketv1.ListPermissionsRequest{WithSources: true}); hasWalls; {
-		page, err := connect.Patiently(ctx, s.Cluster.ListPermissions, req)
-		if err != nil {
-			return err
+func (v *view) hasWalls() bool {
+	for _, object := range v.access {
+		if len(object.GetBlocked()) > 0 {
+			return true
 		}
+	}
+	return false
+}
+
+// reclaims returns the changes that make the source's walls its own again, where a move or a catch-up has made them a person's.
+// Otherwise whoever left a denied group would keep its wall. It lists all the cluster's permissions, which may take minutes.
+func (s *Source) reclaims(ctx context.Context) (changes []*picketv1.PermissionChange, _ error) {
+	for req := (&picketv1.ListPermissionsRequest{WithSources: true}); ; {
+		page, err := connect.Patiently(ctx, s.Cluster.ListPermissions, req)
 		for i, change := range page.GetPermissions() {
 			r := change.GetAdd()
-			isOwn := r.GetRelation() == blocked && s.view.access[r.GetObject()] != nil && Gate{group: r.GetSubject()}.isOf(s.Name)
+			_, id, _ := strings.Cut(r.GetObject(), ":")
+			isOwn := r.GetRelation() == blocked && strings.HasPrefix(id+"/", s.Name+"/") && Gate{group: r.GetSubject()}.isOf(s.Name)
 			if isOwn && page.GetSources()[i] != connect.RuleSource {
 				change.Source = connect.RuleSource
 				changes = append(changes, remove(r.GetObject(), blocked, r.GetSubject()), change) // no request parts a pair, as its size is even
 			}
 		}
-		if req.PageToken = page.GetNextPageToken(); req.PageToken == "" {
-			break
+		if req.PageToken = page.GetNextPageToken(); err != nil || req.PageToken == "" {
+			return changes, err
 		}
 	}
-	return s.write(ctx, "", changes)
 }

@@ -3,6 +3,7 @@ package filetree
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"strings"
@@ -66,14 +67,20 @@ func (p *pass) walk(ctx context.Context) error {
 			closeNarrowed()
 			if err == nil {
 				p.latest, p.passedOver = newListing(p.Name, entries), passedOver
+			} else if errors.As(err, new(Unreadable)) {
+				p.latest = listing{}
+				return errors.Join(fmt.Errorf("%w; nothing is served until it does", err), p.closeByLatest(ctx))
 			}
 			return errors.Join(err, unwritten)
 		}
 	}
 }
 
-// narrowedBy returns a file's entry with the gates of a later one too, or nil if that has no more. The receiver may be nil.
+// narrowedBy returns an entry with the gates or the refusal of a later one too, or nil if that closes no more. The receiver may be nil.
 func (e *Entry) narrowedBy(later *Entry) *Entry {
+	if e != nil && e.Refused == "" && later.Refused != "" {
+		return new(*later)
+	}
 	if e == nil || e.Rule == nil || later.Rule == nil || len(gates(later.Rule.Gates).without(e.Rule.Gates)) == 0 {
 		return nil
 	}

@@ -94,7 +94,7 @@ func parseShareInfo(answer []byte) ([]byte, error) {
 	case len(answer) < 4:
 		return nil, errMalformed
 	case le.Uint32(answer[len(answer)-4:]) == accessDenied:
-		return nil, errors.New("the server has refused; on Windows the account must be one of its Administrators, Power Users or Server Operators")
+		return nil, fmt.Errorf("unless the account is one of a Windows server's Administrators, Power Users or Server Operators, %w", errRefused)
 	case le.Uint32(answer[len(answer)-4:]) != 0:
 		return nil, fmt.Errorf("the server has answered with the error %d", le.Uint32(answer[len(answer)-4:]))
 	}

@@ -104,7 +104,7 @@ func (s *Server) dial(ctx context.Context) (*session, error) {
 		if statusOf(err) == statusBadNetworkName {
 			return nil, fmt.Errorf("%s has no share %q, or its disk is not mounted", host, s.share)
 		}
-		return nil, fmt.Errorf("opening the share %q as %s: %w", s.share, s.User, err)
+		return nil, fmt.Errorf("opening the share %q as %s: %w", s.share, s.User, markRefusal(err))
 	}
 	return c, nil
 }
@@ -118,13 +118,23 @@ func (c *session) Close() {
 // Open implements filetree.Server.
 func (s *Server) Open(ctx context.Context) (filetree.Reader, error) { return s.dial(ctx) }
 
+const errRefused = filetree.Unreadable("the server doesn't let the source's account read it")
+
+// markRefusal tells a server that refuses the whole share from one that fails.
+func markRefusal(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return errRefused
+	}
+	return err
+}
+
 // blame returns an Unreadable if the server has refused one file or folder. Any other error is the connection's.
 func (c *session) blame(err error) error {
 	switch status := statusOf(err); {
 	case errors.Is(err, fs.ErrNotExist):
 		return filetree.ErrChanging
 	case errors.Is(err, fs.ErrPermission):
-		return filetree.Unreadable("the server doesn't let the source's account read it")
+		return errRefused
 	case status == statusSharingViolation || status == statusLockConflict:
 		return filetree.Unreadable("another program has it locked")
 	case status != 0:

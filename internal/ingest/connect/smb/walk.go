@@ -84,14 +84,14 @@ func (w *walk) enter(c *session) (*way, error) {
 		own, err = w.judge.verdictOn(raw, toRead)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the share's own rules can't be read: %w", err)
+		return nil, fmt.Errorf("the share's own rules can't be read: %w", markRefusal(err))
 	}
 	top := (&way{}).through(".", own, false)
 	if raw, err = c.share.SecurityInfoRaw("", parts); err == nil {
 		top, err = w.into(top, ".", raw)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the rules of the share's top folder can't be read as %s: %w", w.User, err)
+		return nil, fmt.Errorf("the rules of the share's top folder can't be read as %s: %w", w.User, markRefusal(err))
 	}
 	return top, nil
 }
@@ -144,7 +144,8 @@ func (w *walk) work(ctx context.Context, c *session) (err error) {
 func (w *walk) read(c *session, f folder) (folders []folder, _ error) {
 	const piece = 1000
 	dir, err := c.share.Open(f.Path)
-	if err == nil {
+	isOpen := err == nil
+	if isOpen {
 		defer dir.Close()
 	}
 	for err == nil {
@@ -164,7 +165,10 @@ func (w *walk) read(c *session, f folder) (folders []folder, _ error) {
 	}
 	why, isOwn := errors.AsType[filetree.Unreadable](c.blame(err))
 	if !isOwn || f.above == nil {
-		return nil, fmt.Errorf("listing %s: %w", path.Join(w.share, f.Path), err)
+		return nil, fmt.Errorf("listing %s: %w", path.Join(w.share, f.Path), markRefusal(err))
+	}
+	if isOpen && why != errRefused && why != filetree.ErrChanging {
+		why = filetree.ErrBrokeOff
 	}
 	f.Refused = why
 	return nil, nil
