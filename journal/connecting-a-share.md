@@ -82,7 +82,7 @@ Samba spends about 0.24 ms of CPU on them, so 100,000 files need 6 s of these fo
 
 A deny within 5 s needs change notification, which means a change to the library or a second one. That would also spare the server, which a running connector keeps busy for two thirds of the time.
 Next in line is the import: any edit costs a second walk. Taking moved walls back costs a listing of all the cluster's permissions, which at first followed every edit, with no walk beside it.
-Now walks go on during it, and without a move it gets a twentieth of the time. That was tested by counts, and not timed on a large cluster.
+Now walks go on during it, and without a move it gets a twentieth of the time. The import lists them too, for its folders' rows, with walks beside it. So beside millions of documents an edit waits minutes, and a deny doesn't. Neither was timed there.
 
 Do gates slow a search? The same 100,000 documents were loaded with `viewer` and `inherit false`, and with `requires`, and searched in turn: three rounds, two users, medians of 60.
 

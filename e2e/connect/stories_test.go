@@ -489,18 +489,21 @@ func aPurgeReachesTheCopy(s *site, _ company) {
 	require.NotContains(t, s.served("ana", "saved.txt"), secret)
 }
 
+// The import lists the permissions, and so does the taking back of a moved wall.
 func aDenyDoesNotWaitForAListing(s *site, c company) {
-	s.write("a.txt", letter, everyoneReads)
+	s.write("1.txt", letter, everyoneReads)
+	s.write("2.txt", "The roof has lost four tiles in the storm.", everyoneReads)
 	s.write("b.txt", secret, "D:P(D;;FA;;;"+c.sids["temps"]+")(A;;FR;;;WD)")
 	s.pass()
 	require.NoError(s.t, s.admin.Rename("b.txt", "c.txt"))
 	listings := 0
 	s.passWith(&meddler{every: 50 * time.Millisecond, inListing: func() {
 		listings++
-		s.admin.SetRules("a.txt", c.only("ben"))
-		assert.Eventually(s.t, func() bool { return s.served("ana", "a.txt") == "" }, rig.Patience, 20*time.Millisecond)
+		name := fmt.Sprint(listings, ".txt")
+		s.admin.SetRules(name, c.only("ben"))
+		assert.Eventually(s.t, func() bool { return s.served("ana", name) == "" }, rig.Patience, 20*time.Millisecond)
 	}})
-	require.Equal(s.t, 1, listings)
+	require.Equal(s.t, 2, listings)
 }
 
 // These have what the nights' rules lack. Ana is in "legal", and ben in no group.

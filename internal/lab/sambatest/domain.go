@@ -144,7 +144,7 @@ func (d *Domain) Resume() {
 		d.Path("smb.conf"))
 	d.server.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	require.NoError(d.t, d.server.Start())
-	for deadline := time.Now().Add(90 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		err := d.bind()
 		if err == nil {
 			err = d.tryShare()
