@@ -15,14 +15,8 @@ import (
 // Hidden content then costs time, and never changes the answer. The calls end, since a shard holds only so much. They
 // also end after MaxLag, when a shard that has still not caught up makes every answer partial, whatever was asked.
 
-const (
-	// maxRepeats bounds the calls that one search makes to a shard with nothing new to tell it.
-	maxRepeats = 7
-	// foldersAfter is how long a search by words or filters names only documents, and not their closed folders. A folder saves
-	// calls, but the shard also skips what has since left it or been granted below it, and that loss would tell that
-	// hidden text matched. After this long the wait has told as much. A search by a vector alone promises no particular chunk.
-	foldersAfter = 2 * time.Second
-)
+// maxRepeats bounds the calls that one search makes to a shard with nothing new to tell it.
+const maxRepeats = 7
 
 // A skip is what a search has found a shard to have wrong. Each later request to that shard carries all of it.
 type skip struct {
@@ -88,11 +82,18 @@ func (from *source) tell(req *wire.ShardSearchRequest) {
 	}
 	if s := from.skip; s != nil {
 		req.Skip, req.SkipChunks, req.Withheld, req.Days = s.contents, s.chunks, s.withheld, s.days
-		if len(req.Vector) > 0 && req.Keywords == nil || time.Since(s.since) > foldersAfter {
+		if mayNameFolders(req) {
 			req.ClosedFolders = s.folders
 		}
 		s.told, s.toldWithheld = len(s.order), len(s.withheld)
 	}
+}
+
+// mayNameFolders reports whether a request is by a vector alone, which promises no particular chunk. A closed folder saves calls,
+// but the shard also skips what has since left it or been granted below it. That loss would tell that a hidden document has the
+// words or the value. See journal/closed-folders-tell-of-hidden-text.md.
+func mayNameFolders(req *wire.ShardSearchRequest) bool {
+	return len(req.Vector) > 0 && req.Keywords == nil && len(req.Selection.GetWhere()) == 0
 }
 
 // hasHeard reports whether the source's latest reply answers a request that named a mistake.

@@ -107,6 +107,7 @@ func (n fakeShard) drawSamples(
 func mayOffer(req *wire.ShardSearchRequest, f file, chunk uint32) bool {
 	id := f.blob.Key().ID
 	return f.shows(chunk) && !slices.Contains(req.Skip, id) &&
+		!slices.ContainsFunc(req.ClosedFolders, func(folder []byte) bool { return string(folder) == f.folder }) &&
 		!slices.ContainsFunc(req.SkipChunks, func(ref *wire.ChunkRef) bool { return ref.Content == id && ref.Chunk == chunk })
 }
 
