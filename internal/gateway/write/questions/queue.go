@@ -47,19 +47,29 @@ type entry struct {
 	guess []byte
 }
 
+// guessedPins has the guesses in each pin that has any. Every revocation leaves a pin, and each gateway reads them all every minute.
+type guessedPins map[string][]entry
+
+// note replaces what was known of a fact's pin.
+func (g guessedPins) note(key, pin []byte) error {
+	guesses, err := guessIn(key, pin)
+	if len(guesses) == 0 {
+		delete(g, string(key))
+	} else {
+		g[string(key)] = guesses
+	}
+	return err
+}
+
 func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	q := &queue{moved: map[string]bool{}, renamedFrom: map[string][]string{}, grewAt: map[provisional.Hop]int64{}}
-	pins := map[string][]entry{} // the guesses in each
-	note := func(key, pin []byte) (err error) {
-		pins[string(key)], err = guessIn(key, pin)
-		return err
-	}
+	pins := guessedPins{}
 	err := s.Backend.Scan(ctx, token.Permissions, keys.NewSet(keys.Pinned, keys.Provisional), func(op *wire.Op) error {
 		if key, ok := keys.CutProvisionalKey(op.Key); ok {
 			ownPin, err := q.addFact(key, op.Value)
-			return cmp.Or(err, note(key, ownPin)) // it comes after the pin that readers get, and replaces that
+			return cmp.Or(err, pins.note(key, ownPin)) // it comes after the pin that readers get, and replaces that
 		}
-		return note(keys.Name(op.Key), op.Value)
+		return pins.note(keys.Name(op.Key), op.Value)
 	})
 	if err != nil {
 		return nil, err
