@@ -268,3 +268,42 @@ func TestAFullNodeHoldsUpNoSecondCopy(t *testing.T) {
 	require.EqualValues(t, 3, w.reach("index-0-0"))
 	require.ErrorContains(t, w.Survey(t.Context(), gateway).Spare(t.Context(), []string{"versions-0", "index-0-0"}), "full")
 }
+
+// The keepers have different parts, and the gateway has lost its last entries.
+func TestAStoreGivesUpAFinishedSegmentOnlyToANodeAsFarAway(t *testing.T) {
+	w := newWorld(t)
+	w.append(10)
+	require.NoError(t, w.writer.Close())
+	s := w.writer.Offer(0).Segment
+	whole := w.read(gateway, s)
+	lay := func(sizes map[string]int) *Survey {
+		for node := range w.keepers {
+			require.NoError(t, w.dir(node).Remove(s))
+			require.NoError(t, w.dir(node).WriteAt(s, 0, whole[:sizes[node]]))
+		}
+		return w.Survey(t.Context(), gateway)
+	}
+	for _, others := range [][]string{{gateway}, {gateway, "gateway-1"}, {"index-0-1"}} {
+		sizes := map[string]int{"versions-0": len(whole)}
+		for _, node := range others {
+			sizes[node] = len(whole)
+		}
+		require.NoError(t, lay(sizes).DropSurplus(t.Context(), s))
+		require.Equal(t, whole, w.read("versions-0", s), "beside %s", others)
+	}
+
+	survey := lay(map[string]int{gateway: len(whole) / 2, "index-0-1": len(whole) / 3, "versions-0": len(whole)})
+	keepers := w.To
+	survey.nodes.To = func(name string) Node {
+		if name == "index-0-1" {
+			return full{w.keepers[name]}
+		}
+		return keepers(name)
+	}
+	require.Error(t, survey.DropSurplus(t.Context(), s))
+	require.Equal(t, whole, w.read("versions-0", s))
+	require.NoError(t, w.Survey(t.Context(), gateway).DropSurplus(t.Context(), s))
+	require.Empty(t, w.read("versions-0", s))
+	require.Equal(t, whole, w.read("index-0-1", s))
+	require.Equal(t, whole, w.read(gateway, s))
+}

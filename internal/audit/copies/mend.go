@@ -56,7 +56,49 @@ func (s *Survey) byDistance(from string) (far, near []string) {
 // Mend gives each copy of a segment, and each of the further nodes, all that any copy has. It only ever writes
 // bytes that the gateway once wrote at the same place, so it may be interrupted, repeated, or run twice at once.
 // A node that fails counts as silent from then on.
-func (s *Survey) Mend(ctx context.Context, of trail.Segment, further []string) (failure error) {
+func (s *Survey) Mend(ctx context.Context, of trail.Segment, further []string) error {
+	return s.mend(ctx, of, further, nil)
+}
+
+// Surplus returns the stores' replicas that have a copy of a segment, if the gateway and another node as far away have one too.
+// A stream leaves such a copy whenever it changes keepers or ends, and the stores' disks aren't sized for the trail.
+func (s *Survey) Surplus(of trail.Segment) (stores []string) {
+	var others []string
+	for _, c := range s.copies[of] {
+		if node, _ := s.config.Node(c.Node); node.Role == cluster.Versions || node.Role == cluster.Permissions {
+			stores = append(stores, c.Node)
+		} else {
+			others = append(others, c.Node)
+		}
+	}
+	if len(stores) == 0 || !slices.Contains(others, s.Gateway) {
+		return nil
+	}
+	if far, _ := s.byDistance(s.Gateway); !slices.ContainsFunc(others, func(node string) bool { return slices.Contains(far, node) }) {
+		return nil
+	}
+	return stores
+}
+
+// DropSurplus deletes those copies of a finished segment, once the others have all that they had.
+func (s *Survey) DropSurplus(ctx context.Context, of trail.Segment) error {
+	surplus := s.Surplus(of)
+	if len(surplus) == 0 {
+		return nil
+	}
+	if err := s.mend(ctx, of, nil, surplus); err != nil {
+		return err
+	}
+	for _, node := range surplus {
+		if _, err := s.nodes.To(node).Prune(ctx, &wire.PruneTrailRequest{Gateway: s.Gateway, Files: []string{of.Name()}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mend only reads the surplus copies.
+func (s *Survey) mend(ctx context.Context, of trail.Segment, further, surplus []string) (failure error) {
 	held := map[string][]byte{}
 	for _, node := range further {
 		held[node], s.Starts[node] = nil, s.listings[node].GetStart()
@@ -72,6 +114,9 @@ func (s *Survey) Mend(ctx context.Context, of trail.Segment, further []string) (
 	}
 	if err := trail.CheckFormat(merged); err != nil {
 		return fmt.Errorf("%s: %w", of.Name(), err)
+	}
+	for _, node := range surplus {
+		delete(held, node)
 	}
 	for node, data := range held {
 		if err := s.update(ctx, node, of, data, merged); err != nil {

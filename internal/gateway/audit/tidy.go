@@ -247,14 +247,21 @@ func (p *pass) mend(ctx context.Context, c *trail.Chain) (err error) {
 	}
 	for _, s := range slices.Backward(segments) {
 		lacking := func() []string { return p.lackingNow(s) }
-		if len(lacking()) == 0 && !p.needsComparing(c, s) {
+		hasSurplus := len(p.survey.Surplus(s)) > 0
+		if !hasSurplus && len(lacking()) == 0 && !p.needsComparing(c, s) {
 			continue
 		}
 		if time.Since(p.began) > mendFor {
 			p.unfinished = true
 			break
 		}
-		if failed := p.survey.MendOnAny(ctx, s, lacking); failed != nil {
+		var failed error
+		if hasSurplus {
+			failed = p.survey.DropSurplus(ctx, s)
+		} else {
+			failed = p.survey.MendOnAny(ctx, s, lacking)
+		}
+		if failed != nil {
 			err = failed
 			continue
 		}
