@@ -64,6 +64,15 @@ Half of a keeper's 0.25 ms a call goes on opening, checking and closing the file
 **`GetDocument`** has three waits in series: the client's trip, the fence, and the trail. With timers put in, on six starved gateways in three zones, the fence was half of the median, and the fetch behind it added 0.1 ms.
 Its medians on that machine were noise: 14 and 21 ms before, and 15 and 117 after, while the load rose to 350.
 
+## What the stores were left with
+
+The lead deleted a segment only if both keepers finished it. Each change of keeper, and each start of a gateway, left one on a store's replica, and tidying then made it whole: up to 32 MB, until it aged out.
+On a starved machine, one gateway's three chains left seven files on five of six replicas. Keepers that time out once in each segment would have put the whole trail there.
+Tidying now deletes a store's copy of a finished segment, once the gateway and a node as far away have all that it had.
+
 ## The trail's index
 
 Indexing a finished segment decoded every entry, which was 17% of a gateway's allocations. It now reads only the names. For twenty results that takes 2.6 to 3.1 µs and no allocation, against 6.0 to 6.5 and 90.
+
+That change was suspected when a gateway's heap stood at 39 MB after half a million revocations. So was the index of the history, which holds 6 to 11 MB, where 0.3.1's held 5. Profiles 3 s apart showed 15, 69, 92 and 15 MB instead.
+Every minute, reading the review queue kept and sorted the key of every pin. It now keeps only those with a guess. It still reads them all.
