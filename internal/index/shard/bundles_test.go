@@ -117,6 +117,16 @@ func TestMovedFoldersAreReadFromTheirCopy(t *testing.T) {
 	w.flush()
 	require.Equal(t, 198*4, w.count("user:ana"))
 	w.check(w.query(1000, "user:ana"))
+
+	for folder := 1; folder < 400; folder += 20 {
+		file(folder, folder >= 200)
+	}
+	w.flush()
+	w.shard.mu.Lock()
+	w.shard.folders.Reorder() // as the writer does in a flood, which outdates the copy
+	w.shard.publish()
+	w.shard.mu.Unlock()
+	require.Equal(t, 198*4, w.count("user:ana"))
 }
 
 func TestLargeMergeGoesThroughTheDisk(t *testing.T) {

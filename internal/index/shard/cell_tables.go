@@ -29,7 +29,7 @@ func (s *Shard) tendOneTable(ctx context.Context, spare func() int) (added bool)
 	var wanting *segment
 	s.eachCells(func(seg *segment, vectors *nearest.Segment) {
 		vectors.DropOutdatedTables()
-		if bytes := vectors.WantedTableBytes(); wanting == nil && bytes > 0 && s.derived.MakeRoom(spare, worthOfTables(vectors), bytes) {
+		if bytes := vectors.WantedTableBytes(); wanting == nil && bytes > 0 && s.derived.MakeRoom(spare, worthOfTables(vectors, time.Now()), bytes) {
 			wanting = seg
 			seg.refs.Add(1)
 		}
@@ -42,8 +42,8 @@ func (s *Shard) tendOneTable(ctx context.Context, spare func() int) (added bool)
 }
 
 // worthOfTables lets no copy of postings make way for the tables of a segment that is seldom searched by vector.
-func worthOfTables(vectors *nearest.Segment) pages.Worth {
-	if vectors.IsInDemand(time.Now()) {
+func worthOfTables(vectors *nearest.Segment, now time.Time) pages.Worth {
+	if vectors.IsInDemand(now) {
 		return pages.CellTables
 	}
 	return pages.Copies

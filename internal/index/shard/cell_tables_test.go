@@ -29,14 +29,15 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 		require.Empty(t, s.SetVersions(p.updates))
 	})
 	s.Settle()
-	require.Eventually(t, func() bool { return s.Stats().Segments == 1 }, time.Minute, 10*time.Millisecond)
 	s.stop()
 	s.workers.Wait()
+	mergeByHand(&twin{t: t, shard: s})
 	var vectors *nearest.Segment
 	s.eachCells(func(_ *segment, of *nearest.Segment) { vectors = of })
 	require.NoError(t, vectors.Warm())
 	require.NoError(t, vectors.AddTable(t.Context(), nil)) // as a larger segment has from the start
 
+	began := time.Now() // demand is judged as of then, however slowly the searches go
 	plenty, lacking := func() int { return math.MaxInt }, func() int { return -1 }
 	for _, req := range c.requests(larkmoor.Staff, 20, 10) {
 		s.Search(req)
@@ -74,15 +75,15 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 	// The tables are drawn afresh in each run. Recall is 0.987, and that of so many searches deviates by 0.002.
 	require.Greater(t, recall(s, c.requests(larkmoor.Auditor, 300, 10)), 0.95)
 
-	require.Equal(t, pages.Copies, worthOfTables(vectors))
+	require.Equal(t, pages.Copies, worthOfTables(vectors, began))
 	for range 30 {
 		for _, req := range reqs {
 			s.Search(req)
 		}
 	}
-	require.Equal(t, pages.CellTables, worthOfTables(vectors))
+	require.Equal(t, pages.CellTables, worthOfTables(vectors, began))
 	later := time.Now().Add(time.Minute)
-	s.dropIdleTables(lacking, time.Now())
+	s.dropIdleTables(lacking, began)
 	s.dropIdleTables(plenty, later)
 	require.Equal(t, 3*each, s.cellTablesBytes())
 	s.dropIdleTables(lacking, later)

@@ -238,8 +238,11 @@ func TestLargePostingsWaitForTheirTurnUnlessHurried(t *testing.T) {
 func TestHybridSearchFindsChunksThatLeadNeitherByWordsNorByVector(t *testing.T) {
 	w := newTwin(t, 1, small)
 	w.grant("folder:f", "user:ana")
-	w.fill("d", 2000, in("f"))
-	w.awaitMerges()
+	w.shard.stop() // so that no timing decides which rows share a segment
+	w.shard.workers.Wait()
+	w.fill("d", 1900, in("f"))
+	mergeByHand(w)
+	w.fill("e", 100, in("f"))
 	r := keyword.NewReader()
 	defer r.Close()
 	found, searches := 0, 30

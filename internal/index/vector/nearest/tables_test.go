@@ -126,26 +126,35 @@ func TestATableIsGivenUpWhenOtherStripesBecomePopular(t *testing.T) {
 }
 
 func TestAnErasureReachesATableThatIsBeingMade(t *testing.T) {
-	rows := uniform(rand.New(rand.NewPCG(20, 1)), 20_000)
-	seg, erased := build(t, rows), []Run{{10, 20}, {19_000, 19_500}}
-	requireGone := func(from *table) {
-		for position, row := range from.rows {
-			require.False(t, inRuns(erased, row), "row %d", row)
-			require.True(t, row != seg.noRow() || from.get(uint32(position)) == 0, "position %d", position)
+	rows, erased := uniform(rand.New(rand.NewPCG(20, 1)), 20_000), []Run{{10, 20}, {1030, 1040}, {19_000, 19_500}}
+	for _, step := range []uint16{1, 2} { // all the stripes, and every other one
+		seg := build(t, rows)
+		scope := seg.scopeOf(func(stripe uint16) bool { return stripe%step == 0 })
+		requireGone := func(from *table) (kept int) {
+			for position, row := range from.rows {
+				require.False(t, inRuns(erased, row), "row %d", row)
+				if row != seg.noRow() {
+					kept++
+				} else {
+					require.Zero(t, from.get(uint32(position)), "position %d", position)
+				}
+			}
+			return kept
 		}
+		var once sync.Once
+		between := pausing{t.Context(), func() {
+			if growing := seg.tables.growing; growing != nil {
+				once.Do(func() {
+					require.NoError(t, seg.Erase(erased, ""))
+					requireGone(growing)
+				})
+			}
+		}}
+		require.NoError(t, seg.addTable(job{ctx: between}, scope, 1))
+		require.True(t, seg.IsErased(10))
+		inScope, _ := split(nil, nil, erased, &scope.set, seg.stripeShift())
+		require.Equal(t, scope.rows-CountRows(inScope), requireGone(seg.tables.list[0]))
 	}
-	var once sync.Once
-	between := pausing{t.Context(), func() {
-		if growing := seg.tables.growing; growing != nil {
-			once.Do(func() {
-				require.NoError(t, seg.Erase(erased, ""))
-				requireGone(growing)
-			})
-		}
-	}}
-	require.NoError(t, seg.addTable(job{ctx: between}, nil, 1))
-	require.True(t, seg.IsErased(10))
-	requireGone(seg.tables.list[0])
 }
 
 // pausing is a context that runs a function whenever a job pauses.
