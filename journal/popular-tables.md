@@ -38,6 +38,7 @@ On a seed that nothing was tuned to, once the tables are made. **In process, on 
 | seconds until the tables are made, with searches arriving | 29 | 14 |
 
 Against a scan in row order, staff had a recall of 0.994, managers 0.991 and auditors 0.988. The exam's worst kind of question has 0.973 with such tables.
+A second exam had copies that differed: five with 5 to 10 popular tables, and one with none. On all six of the tests' corpora, with 120,000 rows, the worst kind had 0.975.
 
 ## Each change
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
@@ -72,6 +73,9 @@ func someRuns(rng *rand.Rand, rows int, share float64, length int) (f Filter) {
 func exact(rows []Vector, q *Vector, f Filter, k int) (hits []Hit) {
 	for _, run := range f.Runs {
 		for row := run.Start; row < run.End; row++ {
+			if len(hits) == k && kernel.FloatDot(q[:], rows[row][:]) < hits[k-1].Score-1e-4 { // only to save time
+				continue
+			}
 			score := dot(q, &rows[row])
 			if (len(hits) == k && score <= hits[k-1].Score) || (f.Allow != nil && !f.Allow(row)) {
 				continue
