@@ -193,7 +193,7 @@ func (v *view) allow(hit Hit) (d document, version Version, err error) {
 	switch {
 	case version == Version{}:
 		err = fmt.Errorf("forbidden to this user")
-	case version.Number != uint64(hit.Version):
+	case version.Number != hit.Version:
 		err = fmt.Errorf("wrong version: the latest is %d", version.Number)
 	case hit.Chunk >= chunks:
 		err = fmt.Errorf("retracted, expired or out of range")

@@ -86,7 +86,7 @@ type Answer struct {
 // A Hit is one result, or a whole document.
 type Hit struct {
 	Doc, Chunk uint32
-	Version    uint32
+	Version    uint64 // after a restore, numbers go on from the time in microseconds
 	Score      float32
 	Digest     uint64 // of title, metadata, text and context
 }
@@ -119,7 +119,7 @@ func newHit(w *larkmoor.World, id string, version uint64) Hit {
 	if !ok {
 		doc = unknownDoc
 	}
-	return Hit{Doc: doc, Version: uint32(min(version, math.MaxUint32))}
+	return Hit{Doc: doc, Version: version}
 }
 
 func labelDigest(title string, metadata map[string]string) uint64 {
