@@ -22,10 +22,12 @@ func (b *budget) earn() {
 	}
 }
 
-func (b *budget) spend(burst int64) bool {
+func (b *budget) spend(burst int64) bool { return b.spendOn(1, burst) }
+
+func (b *budget) spendOn(calls, burst int64) bool {
 	if b.spent.Load() >= extraCost*burst {
 		return false
 	}
-	b.spent.Add(extraCost)
+	b.spent.Add(calls * extraCost)
 	return true
 }

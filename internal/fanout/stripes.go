@@ -15,6 +15,8 @@ import (
 
 const (
 	mostStripes = 3
+	// stripeBurst is how many calls to each shard the budget for stripes may be behind.
+	stripeBurst = 50
 	// unlikeFor is how long a shard is not striped after its replicas were found to have different segments, as while one copies another's.
 	unlikeFor = 10 * time.Second
 )
@@ -27,9 +29,17 @@ type striping struct {
 	calls int
 }
 
-// stripesOf returns how many calls should divide the search of a shard.
+// payForStripes is called once for each search, and reports whether it is to be striped. Where many are costly no replica is idle,
+// and stripes only add calls. The budget is one for all shards, since a search gains only if all are striped.
+func (s *Search) payForStripes() bool {
+	b := &s.index.stripeBudget
+	b.earn()
+	return s.isCostly && b.spendOn(mostStripes-1, stripeBurst)
+}
+
+// stripesOf returns how many calls could divide the search of a shard.
 func (s *Search) stripesOf(of *shard) int {
-	if !s.isCostly || time.Now().UnixNano() < of.unlikeUntil.Load() {
+	if time.Now().UnixNano() < of.unlikeUntil.Load() {
 		return 1
 	}
 	return min(mostStripes, bits.OnesCount64(of.sound(s.need)))

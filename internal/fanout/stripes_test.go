@@ -47,6 +47,18 @@ func TestEachReplicaSearchesOneStripeOfACostlySearch(t *testing.T) {
 	})
 }
 
+// Where most searches are costly no replica is idle, so stripes would only add calls.
+func TestStripesArePaidFor(t *testing.T) {
+	runScript(t, 4, 3, func(s *script) {
+		const searches = 200
+		s.makeCostly(0.4, 0.3, 0.2, 0.1)
+		for range searches {
+			require.Equal(s.t, []float32{0.4, 0.4}, s.answer(s.searchWithPilot(2), 2, noneHidden))
+		}
+		require.InDelta(s.t, (searches/extraCost+stripeBurst)/(mostStripes-1), s.SharedSearches.Load(), 1)
+	})
+}
+
 func TestAJoinedListThatIsCutOffIsToppedUp(t *testing.T) {
 	runScript(t, 20, 3, func(s *script) {
 		s.makeCostly(0.1)
