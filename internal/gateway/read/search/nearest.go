@@ -17,7 +17,7 @@ func (q *query) keepsPlace() bool {
 }
 
 // keepNearest gives that chunk its place among the winners. If they have all that max_per_document allows of its document, the
-// last of those gives way.
+// last of those gives way, unless it is the best result of all: no later page could have that.
 func (s *rankedSearch) keepNearest(v *verdict, quota quota) {
 	if !s.keywords.request.WantsNearest {
 		return
@@ -39,6 +39,9 @@ func (s *rankedSearch) keepNearest(v *verdict, quota quota) {
 		for loser = len(v.winners) - 1; v.winners[loser].ID != c.ID; {
 			loser--
 		}
+	}
+	if loser == 0 {
+		return
 	}
 	if loser < len(v.winners) {
 		v.winners, v.passages = slices.Delete(v.winners, loser, loser+1), slices.Delete(v.passages, loser, loser+1)

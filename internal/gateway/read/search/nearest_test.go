@@ -70,7 +70,10 @@ func TestTheNearestChunkCountsAgainstItsDocumentsCap(t *testing.T) {
 		putFloods(s)
 		s.put("attic x", "a", 1, 0.4, 0.58) // only its first chunk has the word "x/0"
 		req := &request{Text: "attic x/0 flood", Limit: 3, MaxPerDocument: 1}
-		require.Equal(t, []string{"attic x/0"}, s.find(&request{Text: req.Text, Limit: 1}))
+		require.Equal(t, "attic x/0", s.find(&request{Text: req.Text, Limit: 3, MaxPerDocument: 1})[0], "the best never gives way")
+
+		s.put("flood attic x", "a", 1, 0.4)
+		require.Equal(t, []string{"flood attic x/0", "attic x/0"}, s.find(&request{Text: req.Text, Limit: 3})[:2])
 		found := s.find(req)
 		require.Len(t, found, 3)
 		require.Contains(t, found, "attic x/1")
@@ -78,7 +81,7 @@ func TestTheNearestChunkCountsAgainstItsDocumentsCap(t *testing.T) {
 			found = append(found, s.find(req)...)
 		}
 		require.NotContains(t, found, "attic x/0")
-		require.Len(t, found, 9)
+		require.Len(t, found, 10)
 	})
 }
 

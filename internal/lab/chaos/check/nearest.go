@@ -21,7 +21,7 @@ func (k *ranking) judgeKeptPlace(fitting []*keyword.Scorer, visible []chunk) (is
 			nearest = max(nearest, cosine-2*scoreError)
 		}
 	}
-	isShown := math.IsInf(nearest, -1)
+	isShown := math.IsInf(nearest, -1) || k.bestHoldsItsPlace(scorer, nearest)
 	for _, r := range k.results {
 		v := k.versions.at(r.GetDocumentId(), k.event.Point.Versions).version
 		cosine, hasWord := k.nearness(scorer, v, int(r.GetChunk()))
@@ -33,6 +33,20 @@ func (k *ranking) judgeKeptPlace(fitting []*keyword.Scorer, visible []chunk) (is
 			k.req.GetText(), k.req.GetUser(), nearest)
 	}
 	return isLastKept
+}
+
+// bestHoldsItsPlace reports whether that chunk may be in the first result's document, which max_per_document allows no other.
+func (k *ranking) bestHoldsItsPlace(scorer *keyword.Scorer, nearest float64) bool {
+	if k.req.GetMaxPerDocument() != 1 {
+		return false
+	}
+	state := k.versions.at(k.results[0].GetDocumentId(), k.event.Point.Versions)
+	for position := range state.version.Chunks {
+		if cosine, hasWord := k.nearness(scorer, state.version, position); hasWord && cosine >= nearest && !state.withdrawn(position) {
+			return true
+		}
+	}
+	return false
 }
 
 func (k *ranking) nearness(scorer *keyword.Scorer, v *version, position int) (cosine float64, hasWord bool) {
