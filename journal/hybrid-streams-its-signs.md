@@ -22,7 +22,10 @@ It needs AVX-512, and other processors list the tiles as they did. Thresholds of
 
 **Long vectors.** A lone word cost more than in 0.3.1, since each of its matches had its record read. Given a floor, its winners are the nearest rows that have it, so one search by vector finds them, as it already did for short vectors.
 On 400,000 rows at 768 dimensions, against 0.3.1's formula on today's engine, a lone word took 614, 801 before this, and 627 after. All queries took 696 and 725.
-Without a floor, which is the pilot and every call in a cluster of under four shards, it still takes 1,031 against 702, and all queries 935 against 811. Four times the neighbours made that 1,204.
+Without a floor, which is the pilot and every call in a cluster of under four shards, it still took 1,031 against 702, and all queries 935 against 811. Four times the neighbours made that 1,204.
+The cure was to have none: they spare nothing unless a page's worth of them have the word. Without them a word with 600 matches took 417, not 1,079, and one with 88,000 took 9,386, not 3,830.
+So they are left out under 16,000 matches and a quarter of the rows. On a fresh seed and a busier host, a lone word then took 807, not 1,321, against 968, and all queries 1,143, not 1,246, against 1,104. Recall stayed 561 of 563.
+**Common phrases without a floor still take 2,744 against 2,070.** The other kinds are within 9%.
 
 **Samples** searched a term's short list anew for each of a plan's 1,700 runs. Passing along both at once took a call from 326 to 189, and a manager's p99 from 5,250 to 1,430. The other shards wait for that call.
 
