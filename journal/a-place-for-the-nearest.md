@@ -37,6 +37,7 @@ At 768 dimensions the neighbours are searched first in any case, and it adds 2%.
 **Wrong guesses.**
 
 - I first kept no place where the chunk's document had had its `max_per_document`. Now that document's last result gives way.
+  With a cap of 1 that could be the best result of all, which was then on no page. So the first result never gives way, and such a page keeps no place. I didn't measure how many pages that is.
 - A form that no chunk has must not have every match's wording read, so I ended the search after eight nearer matches that lacked the word. But all of a claim's chunks match by their metadata, and few have its
   number in their text. That was the two misses above. The bound now applies only after 256.
 - The bench then still showed 88% for two or three words. It looks only among chunks that no write of the run could touch, and the page had a nearer one that a write could. It now counts that.
