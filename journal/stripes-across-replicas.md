@@ -32,5 +32,17 @@ over a tenth of hybrid searches. **The limit is now 6 ms.** Of 2,500 pilots, 72 
 **A wrong start.** I first went by the time alone. But a busy host holds cheap pilots up too, and to triple their calls then would feed an overload. So the pilot must also have done eight of the stretches of work after which a search
 yields. Over nine in ten of the truly costly ones had done that in their 6 ms, and under one in ten of those that take 1 to 2 ms ever do.
 
+**That was not enough.** At full size a call is twice as slow, and a hybrid search made 35 segments against 10 by words. On 3M rows, 371 of 2,500 hybrid pilots did over eight stretches, where 80 took over 6 ms. So a slow host
+could stripe one search in seven, and more on larger shards. It also cut its cheap pilots short, which gave every shard a low floor just when it was busiest.
+
+| stretches of work | 8 | 12 | **16** | 24 |
+| --- | --: | --: | --: | --: |
+| pilots that do more, of 2,500 | 371 | 198 | 98 | 31 |
+| their median ms by then | 3.2 | 4.3 | 5.3 | 7.1 |
+
+**Now no pilot stops before 16 stretches,** so the host's speed can't add a striped search. The price is that a costly pilot lasts longer on a slow host, as does one whose work is undercounted: one of 5,000 took 30 ms.
+**Stripes are also paid for,** at one extra call in ten, so at most one search in twenty has them, after a burst of 25. Where all are costly, no replica is idle anyway.
+The shards' own budgets would have striped each search on some shards only, which has the cost without the gain.
+
 **Checked** by chaos and the bench, on a build that striped about every other search from 64 rows on. There was no violation, with 425 shards' replies joined and 635 that didn't fit together.
 Such small segments differ between replicas far more often than large ones. **It has not been timed on a cluster.**

@@ -14,9 +14,9 @@ import (
 // one, which every other shard pays for. One that takes longer is also striped across replicas. journal/stripes-across-replicas.md has the figures.
 const pilotTime = 6 * time.Millisecond
 
-// costlyYields tells a costly search from one that a busy host has held up, which must not triple its calls. A search yields after
-// each stretch of its work, however long that took.
-const costlyYields = 8
+// costlyYields is about the work of pilotTime on an idle host, and no pilot stops sooner. One that a busy host has held up must
+// neither give a low floor nor triple its calls. A search yields after each stretch of its work, however long that took.
+const costlyYields = 16
 
 // sample draws a request's samples. If they settle the weights of its pilot's query, it makes that search too.
 // The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
@@ -39,12 +39,12 @@ func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *finding
 	w.searchAsPilot(s, pilot, f)
 }
 
-// searchAsPilot leaves a search unfinished after pilotTime.
+// searchAsPilot leaves a search unfinished after pilotTime and costlyYields.
 func (w *worker) searchAsPilot(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
 	turn := &timedTurn{turn: w.turn, until: w.turn.worked() + pilotTime}
 	found := s.Find(req, turn)
 	if f.set(found, req.Passages); turn.expired {
-		f.wantsStripes = found.MayStripe && turn.isCostly()
+		f.wantsStripes = found.MayStripe
 		f.withText, f.nearestHasText, f.ceiling = nil, false, math.MaxFloat32
 	}
 }
@@ -71,15 +71,13 @@ type timedTurn struct {
 }
 
 func (t *timedTurn) Yield() bool {
-	t.expired = t.expired || t.worked() > t.until
+	t.expired = t.expired || t.yields >= costlyYields && t.worked() > t.until
 	if t.expired {
 		return false
 	}
 	t.yields++
 	return t.turn.Yield()
 }
-
-func (t *timedTurn) isCostly() bool { return t.yields >= costlyYields }
 
 // worked returns the time of the call's turns so far.
 func (t *turn) worked() time.Duration { return t.call.worked + time.Since(t.began) }

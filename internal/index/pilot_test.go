@@ -13,26 +13,22 @@ import (
 func TestAPilotStopsOnceItHasWorkedItsTime(t *testing.T) {
 	c := &call{}
 	timed := &timedTurn{turn: &turn{call: c, began: time.Now().Add(time.Hour)}, until: pilotTime}
-	require.True(t, timed.Yield())
+	for range 2 * costlyYields {
+		require.True(t, timed.Yield())
+	}
 	c.worked = 2 * time.Hour
 	require.False(t, timed.Yield())
 	require.True(t, timed.expired)
 	require.NoError(t, timed.err(), "it still replies")
 }
 
-func TestAPilotThatWasOnlyHeldUpIsNotCostly(t *testing.T) {
-	for yields, isCostly := range map[int]bool{1: false, costlyYields: true} {
-		c := &call{}
-		timed := &timedTurn{turn: &turn{call: c, began: time.Now().Add(time.Hour)}, until: pilotTime}
-		for range yields {
-			require.True(t, timed.Yield())
-		}
-		c.worked = 2 * time.Hour
-		for range costlyYields {
-			require.False(t, timed.Yield())
-		}
-		require.Equal(t, isCostly, timed.isCostly())
+func TestAPilotThatWasOnlyHeldUpGoesOn(t *testing.T) {
+	timed := &timedTurn{turn: &turn{call: &call{worked: 2 * time.Hour}, began: time.Now().Add(time.Hour)}, until: pilotTime}
+	for range costlyYields {
+		require.True(t, timed.Yield())
 	}
+	require.False(t, timed.expired)
+	require.False(t, timed.Yield())
 }
 
 func TestABriefFetchHasEachLabelOnce(t *testing.T) {
