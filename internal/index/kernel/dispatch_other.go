@@ -46,6 +46,5 @@ func unpack(to, heads, tails []byte, shorts *Shorts, padded bool) (written, take
 	return unpackPortable(to, heads, tails, shorts, padded)
 }
 
-func streamGradedAVX512([]uint64, []Group, *Table, *GradedCuts, []RowBytes, []Subset) {
-	panic("this build has no kernel for AVX-512")
-}
+// streamGradedAVX512 is called only at a level that this build never has.
+var streamGradedAVX512 func([]uint64, []Group, *Table, *GradedCuts, []RowBytes, []Subset)
