@@ -49,6 +49,7 @@ func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
 		refused(t, errorOf(s.Search(s.ctx(), req)), connect.CodeInvalidArgument, "too many chunks")
 	}
 
+	cut := time.Now()
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
 	for _, id := range revoked {
 		s.permit("-doc:" + id + " viewer user:ana")
@@ -65,7 +66,11 @@ func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
 		require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{r}})))
 	}
 	for _, req := range requests {
-		require.Equal(t, []string{"kept"}, idsFound(s.search(req)))
+		found, err := s.Search(s.ctx(), req)
+		require.NoError(t, err)
+		require.Equal(t, []string{"kept"}, idsFound(found))
+		// On a slow machine the shard must by now count as far behind.
+		require.False(t, found.GetPartial() && time.Since(cut) < fanout.MaxLag-time.Second)
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 )
 
 func TestAStarvedGatewayStepsAsideAndAStarvedLeaderHandsOver(t *testing.T) {
-	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1}})
+	// Not parallel: a node is judged against its peers, which the other tests' clusters would starve too.
+	c := rig.Start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1}})
+	s := open(t, c)
 	leader, _ := c.Leader(cluster.Permissions)
 	starving, feed := context.WithCancel(t.Context())
 	var starver sync.WaitGroup
