@@ -251,3 +251,28 @@ func TestConfirmingAPurgeSparesTheReplacement(t *testing.T) {
 	require.Contains(t, receipt, "put again since")
 	require.Equal(t, []string{"redacted"}, s.texts("ana", saved))
 }
+
+func TestACatchUpAcrossALossKeepsTheRecoveredVersions(t *testing.T) {
+	t.Parallel()
+	backup, disks := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	old := rig.Start(t, smallest)
+	s := open(t, old)
+	s.share("ana", doc("d", "first text"))
+	picket(t, "backup", "--dir", old.Dir, backup)
+	rollBack(old, []string{"versions-0"}, func() {
+		s.hold("d", "matter")
+		s.share("ana", doc("d", "lost text"))
+		require.Equal(t, []string{"lost text"}, s.texts("ana"))
+	})
+	awaitHeld(t, old, 0)
+	serveAgain(t, old)
+	retire(t, old, disks)
+
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	picket(t, "catch-up", "--dir", c.Dir, disks)
+	require.Contains(t, picket(t, "audit", "kept", "--dir", c.Dir), keys.RecoveredID)
+	require.Equal(t, "first text", s.kept("d", 1))
+	require.Equal(t, "lost text", s.kept(keys.RecoveredID, 1))
+	s.release(keys.RecoveredID, "")
+}

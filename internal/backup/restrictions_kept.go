@@ -87,6 +87,10 @@ func (l *lister) copyHeld(ctx context.Context, s *operator.Session, n *news) (mi
 
 // planCopies takes the lines that are yet to be applied, and names the versions that may not be copied now.
 func (l *lister) planCopies(ctx context.Context, n *news, unapplied []restriction) (copies []heldCopy, missing []string, _ error) {
+	copies, missing, err := l.planRecovered(ctx, n)
+	if err != nil {
+		return nil, nil, err
+	}
 	waiting := awaitingPurge(unapplied)
 	for _, d := range n.laterKept() {
 		_, kept, err := parsePair[wire.KeptVersion](d.pair)
@@ -95,7 +99,7 @@ func (l *lister) planCopies(ctx context.Context, n *news, unapplied []restrictio
 		}
 		doc := keys.KeptDocument(d.key)
 		copied := n.keptThere(doc, keys.VersionKey(kept.Copy))
-		if d.ours != nil || copied.theirs == nil {
+		if d.ours != nil || copied.theirs == nil || doc == keys.RecoveredID {
 			continue
 		}
 		holdsKey := keys.Under(keys.HoldsPrefix, doc)

@@ -1,17 +1,20 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -40,6 +43,9 @@ func (l *lister) listRetention(n *news) error {
 			for _, heir := range l.heirs[doc] {
 				l.add(restriction{Kind: kindHold, Document: heir, Reason: hold.Reason}, "hold %q for %q, with %q", heir, hold.Reason, doc)
 			}
+		}
+		if doc == keys.RecoveredID {
+			l.listRecovered(n, theirs.Holds)
 		}
 		if purge, isPurged := purged[doc]; isPurged {
 			l.listReleases(doc, holdsOnlyIn(base, theirs), purge)
@@ -147,6 +153,34 @@ func (a *applier) noteWaitingHolds(ctx context.Context) error {
 	return nil
 }
 
+// hold also takes an id that has no version, as keys.RecoveredID and a moved file's new place may be. Clients can't hold
+// those, and there is no text to copy, so it writes the record. It doesn't while a line is left that may bring a version.
+func (a *applier) hold(ctx context.Context, r restriction) error {
+	versionKey, holdsKey := keys.VersionKey(r.Document), keys.Under(keys.HoldsPrefix, r.Document)
+	found, err := readEach(ctx, a, token.Versions, [][]byte{versionKey, holdsKey}, bytes.Clone)
+	var ours wire.HoldRecords
+	if err = cmp.Or(err, ours.UnmarshalVT(found[1].GetValue())); err != nil {
+		return err
+	}
+	awaitsVersion := slices.ContainsFunc(a.left, func(left restriction) bool { return left.Kind == kindUnknown && left.Document == r.Document })
+	if numberIn(r.Document, found[0]) > 0 || awaitsVersion {
+		_, err = a.api.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason, RequestId: newRequestID()})
+		return err
+	}
+	if slices.ContainsFunc(ours.Holds, func(hold *wire.HoldRecord) bool { return hold.Reason == r.Reason }) {
+		return nil
+	}
+	ours.Holds = append(ours.Holds, &wire.HoldRecord{Reason: r.Reason, Author: cluster.Admin, Time: time.Now().UnixMicro()})
+	holds, err := ours.MarshalVT()
+	if err != nil {
+		return err
+	}
+	version := string(found[0].GetValue())
+	entries := slices.Concat(swap(versionKey, version, version), swap(holdsKey, string(found[1].GetValue()), string(holds)))
+	_, err = a.Write(ctx, token.Versions, operator.Write{Author: listAuthor, Entries: entries})
+	return err
+}
+
 func (a *applier) applyRetention(ctx context.Context, r restriction) (err error) {
 	if isMade, err := r.isPurgeMade(ctx, a); isMade || err != nil {
 		return err
@@ -156,7 +190,7 @@ func (a *applier) applyRetention(ctx context.Context, r restriction) (err error)
 		if awaitingPurge(a.left)[r.Document] {
 			return errors.New("it came after a purge that is left, and would refuse that: keep the line")
 		}
-		_, err = a.api.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason, RequestId: newRequestID()})
+		err = a.hold(ctx, r)
 	case kindEndHold:
 		_, err = a.api.ReleaseHold(ctx, &picketv1.ReleaseHoldRequest{DocumentId: r.Document, Reason: r.Reason, RequestId: newRequestID()})
 	case kindPurge:

@@ -1,0 +1,21 @@
+# A catch-up could not repeat the hold of an id without a version
+
+`picket chaos --seed 62 --duration 100s --queries 150` found it. Release 0.3.1 has the same code.
+
+**How it showed.** The version store went back, and `release` held a copy under `picket-recovered`. Every later catch-up from
+that cluster that listed ended with `no such document`, so the release waited until somebody deleted the hold's line.
+It takes a held document that gets a new version in the lost writes, which few runs have.
+
+**Cause.** A list placed each hold with the clients' call, which refuses an id that has no version. `picket-recovered` never has one,
+and a moved file's new place has none until its put. Reading on showed two more faults, since copies were known by their numbers.
+One whose number the new cluster had used was passed over in silence. One that the backup had under its own document was listed
+a second time, so that the end of either hold would drop it.
+
+**Fix.** A list writes the record of a hold whose id has no version. A recovered copy is known by its own id, and gets the next
+free number. If the backup names its document, that is held instead. Letting the clients' call take any id was rejected:
+a mistyped id would look like a hold.
+
+**Test.** `restrictions_recovered_test.go`, and `TestACatchUpAcrossALossKeepsTheRecoveredVersions`.
+
+**Cost.** A recovered copy whose document neither cluster can name is copied even if that document has been purged in the new one.
+The receipt names `picket-recovered` from then on.
