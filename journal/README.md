@@ -43,8 +43,9 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Stores and clusters
 
-- [A gateway's packets, on machines of their own: a small gain, and a miss](a-gateways-packets.md)
+- [A gateway's packets, on machines of their own: a miss](a-gateways-packets.md)
 - [One command for a lost host](a-lost-host.md)
+- [A pod for each node](a-pod-for-each-node.md)
 - [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
 - [What a write and an idle node cost](background-and-messages.md)
 - [Bugs found by the tests against real processes](bugs-e2e.md)
@@ -57,6 +58,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A third of the packets](fewer-packets.md)
 - [Hearing the witnesses](hearing-the-witnesses.md)
 - [A replica takes the state first, and the history afterwards](history-after-the-state.md)
+- [Kept memberships are found by their group](kept-memberships-by-group.md)
 - [Three leads about the cluster](leads-of-the-cluster.md)
 - [Leads about the stores](leads-of-the-stores.md)
 - [A leaver of a group with many walls keeps a membership](leavers-keep-a-membership.md)
@@ -75,6 +77,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Sharing a fence's rounds](sharing-rounds.md)
 - [A slow gateway steps aside, and a starved leader hands over](slow-gateways.md)
 - [A gateway ran out of processors, not of cores](spare-threads.md)
+- [A stale replica costs a round, and is no flaw](stale-is-a-cost.md)
 - [Starting with a majority](starting-with-a-majority.md)
 - [Building the store](store.md)
 - [The stores' side of loads, writes and restarts](stores-under-load.md)
@@ -84,6 +87,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Permissions
 
+- [A revoked member is still denied](a-revoked-member-is-still-denied.md)
 - [A revoked row stays out for 30 days after it has gone](a-revoked-row-waits-thirty-days.md)
 - [An export has its pins whole](an-export-has-its-pins-whole.md)
 - [An export keeps leavers out, and a lift chooses them as it would their copies](an-export-keeps-leavers-out.md)
@@ -180,7 +184,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Postings without decoding](postings-without-decoding.md)
 - [Postings](postings.md)
 - [Prefixes](prefixes.md)
-- [A typo in three rounds, where the gateway has time](surveys-on-suspicion.md)
+- [A typo in three rounds](surveys-on-suspicion.md)
 - [Synonyms](synonyms.md)
 - [The text in memory, in the room of the wordings](text-in-memory.md)
 - [The nearest chunk with the word was not on the first page](the-nearest-chunk-with-the-word.md)
@@ -229,6 +233,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Bugs found in the index](bugs-index.md)
 - [Each copy of a shard has its own cells](cells-of-each-copy.md)
 - [Changes wait for a quiet moment](changes-wait-for-a-quiet-moment.md)
+- [Closed folders told of hidden text](closed-folders-tell-of-hidden-text.md)
 - [Content on an index node](content-store.md)
 - [Copies of content, names that share a hash, and many folders](copies-and-names.md)
 - [What churn costs when nobody searches](cost-of-churn.md)
