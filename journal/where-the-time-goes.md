@@ -127,3 +127,42 @@ The bench reported one title "withheld without cause" in two runs, both times of
 2. What do searches by vector and with both cost a real node, with and without the library, and which rates do they hold?
 3. Does admission now refuse nothing below capacity, and what does a burst get of a measured capacity?
 4. What do a slow gateway and a lost zone cost, at 2,000 a second?
+
+## The third cluster
+
+Seed 606, loaded by the new code, with three zones of equal thirds. The release wasn't timed on these machines. Other tenants came in waves: a handshake's p99 was 6 to 487 ms, and one gateway lost 60% of its time for minutes.
+Each figure is one run. No answer broke a promise, but none was compared with exact search. [The manual](../docs/performance.md) has the last build's runs (33374ba8, with dc0d5485 on the index nodes).
+
+| median; p99 of the worst-served kind; the index's CPU a search | first build, 5d006f85 | last build |
+| --- | --- | --- |
+| words, 2,000 | 31; 662; 15.2 | 27; 151; 15.7 |
+| words, 3,000 | 52; 1,249; 13.6 (on five gateways) | 31; 148; 13.7 |
+| a revocation then: median; p99 | 995; 2,792 | 31; 91 |
+| vector, 3,000 | 34; 312; 13.8 | 34; 425; 13.6 |
+| vector, library, 1,500 | 27; 136; 21.1 | 27; 153; 33.3 (building tables) |
+| vector, library, 3,000 | 416; 3% failed; 24.5 | 44; 885; 17.7 |
+| both, 1,500 | 48; 652; 33.0 | 39; 559; 33.2 |
+| both, library, 500 | 34; 156; 66.7 | |
+| both, library, 1,000 | 113; 10% failed; 60.4 | 101; 1,383; 64.1 |
+| `GetDocument`, 1,000 | 11.6; 43 | 11.1; 59 |
+
+The first build showed three faults that no smaller cluster had. They were mended together, so the table doesn't give their separate gains.
+
+- **The permission store's applying thread was full.** Each end of a group's wall scanned every pin of a membership, and those grow with each revocation. I had watched only searches; the clue was the row "revocation saved".
+- **One replica took all of its shard's calls** whenever the other two were a moment behind, as they were while they followed a slow permission replica. It drowned, with its peers idle, and the p99 went to 1.4 s.
+  I first blamed the reordering of folders, but the node's profile had only ordinary searches. Being a little behind is now a cost, and no bar.
+- **Sends 8 ms apart** saved packets and [cost more time than they saved](a-gateways-packets.md).
+
+**A typical search by words at 3,000** now takes 31 ms: 19 in the index's two rounds, 5.3 in the trail (it was 11.4), 4.1 outside the handler, and 1.3 for text. The slowest 1% take 149, of which 82 are the index's.
+
+**A burst,** on the first build: of a measured capacity of 4,259, 85% was answered inside 1 s and 26% inside 80 ms. The driver sent its slowest 1% of searches 141 ms late.
+
+**A zone cut off for 35 s,** at 2,000 by words with the Go client, before the permission store was mended: no search failed while it was away. The first 20 s had a p99 of 116, and the last ten seconds a median of up to 155.
+**When it came back, 4,130 searches were refused over nine seconds,** while its nodes caught up. I didn't find why.
+
+**What stands in the way,** in order:
+
+1. Gateways are 70 to 75% busy at 3,000 a second, and waits rise steeply once one has under a core idle. So whenever other tenants take a fifth of a gateway, it sets the p99. Its profile is flat.
+2. A gateway that has stepped aside is taken back while its host is still starved, and then answers in seconds.
+3. The index's CPU: 13.7 ms by words, of which about 2.5 are the churn's. With both it is 33 ms, and 60 with the library, which fills the weakest shard at 1,000 a second.
+4. Index nodes have 700 MB to spare, and some take hundreds of major faults a second once tables of cells have displaced their copies of text.
