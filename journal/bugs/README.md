@@ -1113,6 +1113,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 ## Backups and recovery
 
+- [A catch-up could not repeat the hold of an id without a version](a-catch-up-could-not-repeat-a-recovered-hold.md)
 - [A store that went back didn't wait for a gateway that its disks lacked](added-gateway-that-is-down-is-not-awaited.md)
 - [`upgrade finalize` on a restored cluster counted as a client's write](advised-finalize-drops-later-writes.md)
 - [An archive that 0.3.0 started forgot its `--keep`](archive-of-old-release-forgets-its-keep.md)
