@@ -14,8 +14,15 @@ data:
 {{- end }}
 {{- range $source, $connector := .Values.connectors }}
 {{- $name := printf "%s-connect-%s" $.Values.cluster.service $source }}
+{{- if not (regexMatch "^[a-z0-9-]{0,55}[a-z0-9]$" $name) }}
+{{- fail (printf "the connector %q must make a name for Kubernetes, of up to 56 small letters, digits and dashes, but makes %q: rename it, and give the source's own name as --source in its args" $source $name) }}
+{{- end }}
 {{- $secret := required (printf "connectors.%s needs a secret" $source) $connector.secret }}
 {{- $args := list "connect" "--source" $source "--state" "/data/state" "--url" (join "," $urls) "--ca-file" "/ca/ca.pem" }}
+{{- range $connector.args | default nil | required (printf "connectors.%s needs args, with the source's address" $source) }}
+{{- /* Kubernetes takes only strings, and would expand $(NAME) and $$ in them. */}}
+{{- $args = append $args (ternary (toString .) (toJson .) (kindIs "string" .) | replace "$" "$$") }}
+{{- end }}
 ---
 apiVersion: v1
 kind: PersistentVolumeClaim
@@ -55,7 +62,7 @@ spec:
       restartPolicy: Never
       containers:
         - {{- include "picket.container" (dict "root" $ "role" $role) | nindent 10 }}
-          args: {{ concat $args $connector.args | toJson }}
+          args: {{ toJson $args }}
           env:
             - {name: PICKET_KEY, valueFrom: {secretKeyRef: {name: {{ quote $secret }}, key: key}}}
             - {name: PICKET_SOURCE_USER, valueFrom: {secretKeyRef: {name: {{ quote $secret }}, key: user}}}
