@@ -65,6 +65,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Hundreds of nodes, and large ones](many-and-large-nodes.md)
 - [The membership: copies that merge, and names that keep their votes](membership.md)
 - [Naming a source's principals](naming-a-sources-principals.md)
+- [Only a connector fills its groups](only-a-connector-fills-its-groups.md)
 - [Where the packets go](packets.md)
 - [Placing replicas across hosts and zones](placing-replicas.md)
 - [Connections that stayed refused after a rotation](refused-connections.md)

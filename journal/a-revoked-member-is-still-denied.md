@@ -17,4 +17,4 @@ would have made, so exports, catch-ups and lifts know it already. It applies fro
 
 The price: no person can end those walls, short of a load under that source's name. A domain's mark, which a person revokes to hand the domain to another source, now counts only while it is a full membership.
 
-The other direction is left as it was. A person who adds a member to a directory's group opens that group's files until the next listing. The store can't refuse that by the group's name, since clusters may already name their own groups by SIDs.
+The other direction, a member whom a person adds, has [its own entry](only-a-connector-fills-its-groups.md).

@@ -260,7 +260,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		w.fail(errOvertaken(w.req.Source))
 		return false
 	}
-	if err := w.checkLiftsOwn(before, after); err != nil {
+	if err := cmp.Or(w.checkLiftsOwn(before, after), w.checkConnectedMember(before, after, e)); err != nil {
 		w.fail(err)
 		return false
 	}

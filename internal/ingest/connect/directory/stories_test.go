@@ -221,7 +221,11 @@ func TestNobodyElseKeepsSomebodyInADirectorysGroup(t *testing.T) {
 	for _, source := range []string{"", "imported"} {
 		s := newOffice(t)
 		s.addAccount("2", "ben")
-		s.write(source, rule(sid("claims"), "member", sid("1")), rule(sid("claims"), "member", "user:ben"))
+		s.write(source, rule(sid("claims"), "member", sid("1")))
+		_, err := s.store.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{
+			Changes: []*picketv1.PermissionChange{rule(sid("claims"), "member", "user:ben")}, Source: "imported", Exported: true, AllowUnknown: true,
+		})
+		require.NoError(t, err)
 		for _, isMember := range []bool{true, false, true} {
 			s.setMember("claims", "1", isMember)
 			s.pass()
