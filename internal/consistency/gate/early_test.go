@@ -31,7 +31,8 @@ func TestADocumentIsFetchedBesideItsFenceAndJudgedAfterIt(t *testing.T) {
 				fetched = append(fetched, retracted)
 				return fetcherOf(latest)(ctx, key, shard, retracted)
 			}
-			began, stores := time.Now(), slowStores{lazyStores: &lazyStores{t, c.acknowledged, c.mirrored}, fenceTakes: 10 * time.Millisecond}
+			lazy := &lazyStores{t: t, acknowledged: c.acknowledged, mirrored: c.mirrored}
+			began, stores := time.Now(), slowStores{lazyStores: lazy, fenceTakes: 10 * time.Millisecond}
 			resp, err := readAsAna(t, stores).Document(t.Context(), "claim", fetch)
 			require.Equal(t, c.chunks == 0, err != nil, name)
 			require.Equal(t, c.tookMs, time.Since(began).Milliseconds(), name)

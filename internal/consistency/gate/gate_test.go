@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +44,7 @@ var (
 type lazyStores struct {
 	t                      *testing.T
 	acknowledged, mirrored uint64
+	moving                 sync.Mutex // CatchUp waits in two goroutines
 }
 
 func pairAt(revision uint64) token.Pair {
@@ -55,6 +57,8 @@ func (s *lazyStores) BeginFence() PendingFence {
 }
 
 func (s *lazyStores) AwaitMirror(_ context.Context, pair token.Pair) {
+	s.moving.Lock()
+	defer s.moving.Unlock()
 	s.mirrored = min(s.acknowledged, max(s.mirrored, pair[0].Revision))
 }
 
@@ -82,7 +86,9 @@ func (s unfenced) BeginFence() PendingFence {
 	return func(context.Context, token.Pair) (fence.Fence, error) { return f, nil }
 }
 
-func storesAt(t *testing.T, revision uint64) *lazyStores { return &lazyStores{t, revision, granted} }
+func storesAt(t *testing.T, revision uint64) *lazyStores {
+	return &lazyStores{t: t, acknowledged: revision, mirrored: granted}
+}
 
 func readAsAna(t *testing.T, source Source) *Read {
 	failToCompare := func(context.Context, string, uint64) (fingerprint.Marks, error) { return nil, errors.New("no index") }
