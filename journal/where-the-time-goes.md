@@ -170,3 +170,10 @@ Before the permission store was mended the first 20 s had 116, but 4,130 searche
 2. A gateway that has stepped aside is taken back while its host is still starved, and then answers in seconds.
 3. The index's CPU: 13.7 ms by words, of which about 2.5 are the churn's. With both it is 33 ms, and 60 with the library, which fills the weakest shard at 1,000 a second.
 4. Index nodes have 700 MB to spare, and some take hundreds of major faults a second once tables of cells have displaced their copies of text.
+
+## The questions for a fourth cluster
+
+1. What does 0.4.0 gain or lose against 0.3.1 on the same machines, in three runs of each, by words, by vector and with both?
+2. Does an upgrade from 0.3.1 at 2,000 searches a second refuse any?
+3. Is the burst mended, with real handshakes and six gateways?
+4. What is the recall at this size?
