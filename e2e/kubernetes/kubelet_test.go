@@ -89,7 +89,7 @@ type sandbox struct {
 	projections map[string]*projection
 }
 
-func (s *sandbox) address() string { return fmt.Sprint("10.77.1.", s.number) }
+func (s *sandbox) address() string { return fmt.Sprint("10.42.1.", s.number) }
 
 func (s *sandbox) path(names ...string) string {
 	return filepath.Join("/run/pods", s.pod.Metadata.UID, filepath.Join(names...))

@@ -16,7 +16,7 @@ import (
 )
 
 // bridge is the address at which pods reach the test, and DNS.
-const bridge = "10.77.0.1"
+const bridge = "10.42.0.1"
 
 var dnsLag = flag.Duration("dns-lag", 500*time.Millisecond, "how long DNS keeps an answer")
 
