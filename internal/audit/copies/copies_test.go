@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/audit/trail"
@@ -306,4 +307,27 @@ func TestAStoreGivesUpAFinishedSegmentOnlyToANodeAsFarAway(t *testing.T) {
 	require.Empty(t, w.read("versions-0", s))
 	require.Equal(t, whole, w.read("index-0-1", s))
 	require.Equal(t, whole, w.read(gateway, s))
+}
+
+// An index node hands a segment on. The gateway tidies before that node has left, and so takes any store's copy for surplus.
+func TestALeavingKeeperLeavesACopyThatIsNotSurplus(t *testing.T) {
+	for _, storeHasIt := range []bool{false, true} {
+		w := newWorld(t)
+		w.append(3)
+		require.NoError(t, w.writer.Close())
+		s := w.writer.Offer(0).Segment
+		whole := w.read(gateway, s)
+		require.NoError(t, w.dir("index-0-1").WriteAt(s, 0, whole))
+		if storeHasIt {
+			require.NoError(t, w.dir("versions-0").WriteAt(s, 0, whole))
+		} else { // the store is then the farthest from the leaving node
+			nodes := w.Config().Nodes
+			nodes[0].Addr, nodes[1].Addr, nodes[4].Addr = "c:1", "b:3", "b:4"
+		}
+		require.NoError(t, w.Survey(t.Context(), gateway).Spare(t.Context(), []string{"index-0-1"}))
+		require.NoError(t, w.Survey(t.Context(), gateway).DropSurplus(t.Context(), s))
+		w.down.Store("index-0-1", true)
+		size := int64(len(whole))
+		assert.Equal(t, []Copy{{gateway, size}, {"gateway-1", size}}, w.Survey(t.Context(), gateway).Copies(s), storeHasIt)
+	}
 }

@@ -65,7 +65,7 @@ func (s *Survey) Mend(ctx context.Context, of trail.Segment, further []string) e
 func (s *Survey) Surplus(of trail.Segment) (stores []string) {
 	var others []string
 	for _, c := range s.copies[of] {
-		if node, _ := s.config.Node(c.Node); node.Role == cluster.Versions || node.Role == cluster.Permissions {
+		if s.isStore(c.Node) {
 			stores = append(stores, c.Node)
 		} else {
 			others = append(others, c.Node)
@@ -78,6 +78,11 @@ func (s *Survey) Surplus(of trail.Segment) (stores []string) {
 		return nil
 	}
 	return stores
+}
+
+func (s *Survey) isStore(name string) bool {
+	node, _ := s.config.Node(name)
+	return node.Role == cluster.Versions || node.Role == cluster.Permissions
 }
 
 // DropSurplus deletes those copies of a finished segment, once the others have all that they had.

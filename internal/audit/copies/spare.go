@@ -20,9 +20,9 @@ func (s *Survey) Spare(ctx context.Context, leaving []string) error {
 		var longest Copy
 		var elsewhere int64
 		for _, c := range all {
-			if !slices.Contains(leaving, c.Node) {
+			if s.keepsFor(c.Node, leaving) {
 				elsewhere = max(elsewhere, c.Size)
-			} else if c.Size > longest.Size {
+			} else if slices.Contains(leaving, c.Node) && c.Size > longest.Size {
 				longest = c
 			}
 		}
@@ -36,11 +36,18 @@ func (s *Survey) Spare(ctx context.Context, leaving []string) error {
 	return nil
 }
 
+// keepsFor reports whether a node's copy is sure to outlast those of some leaving nodes. A store's isn't while the gateway stays:
+// until they have left, their copies can make the store's surplus.
+func (s *Survey) keepsFor(node string, leaving []string) bool {
+	mayBeSurplus := s.isStore(node) && s.current() && !slices.Contains(leaving, s.Gateway)
+	return !mayBeSurplus && !slices.Contains(leaving, node)
+}
+
 func (s *Survey) copyOff(ctx context.Context, of trail.Segment, from string, leaving []string) error {
 	best := func() []string {
 		others := slices.DeleteFunc(cluster.Names(s.rank(from)), func(name string) bool {
 			// The trail's own gateway must find for itself that its disk has lost something.
-			return s.Silent[name] != nil || name == s.Gateway || slices.Contains(leaving, name)
+			return s.Silent[name] != nil || name == s.Gateway || !s.keepsFor(name, leaving)
 		})
 		return others[:min(1, len(others))]
 	}
