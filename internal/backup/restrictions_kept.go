@@ -48,7 +48,8 @@ type heldCopy struct {
 	// record is that of the copy, and keptKey lists it.
 	record  entry
 	keptKey []byte
-	// purgedHere is what keys.PurgedHereKey held. The store refuses the copy if a purge has changed that.
+	// purgedHere is what keys.PurgedHereKey held for owner. The store refuses the copy if a purge has changed that.
+	owner      string
 	purgedHere []byte
 }
 
@@ -115,7 +116,7 @@ func (l *lister) planCopies(ctx context.Context, n *news, unapplied []restrictio
 		case waiting[doc]:
 			missing, l.hasPutOffHeld = append(missing, keptName(d.key)+" until the list is applied"), true
 		default:
-			copies = append(copies, heldCopy{entry{key: copied.key, value: copied.theirs.Value}, d.key, purgedHere.GetValue()})
+			copies = append(copies, heldCopy{entry{key: copied.key, value: copied.theirs.Value}, d.key, doc, purgedHere.GetValue()})
 		}
 	}
 	return copies, missing, nil
@@ -125,10 +126,23 @@ func (l *lister) planCopies(ctx context.Context, n *news, unapplied []restrictio
 // history has kept may then predate the purge, whose receipt must stay true. record is the one under keys.PurgedHereKey.
 func (l *lister) isPurgedApartFrom(history uint64, doc string, record *wire.Op) bool {
 	clients := l.edits[token.Versions].clients
+	// Before protocol 8, only the store's history tells.
 	if clients[string(keys.Under(keys.PurgedPrefix, doc))] || clients[string(keys.Under(keys.PurgesPrefix, doc))] {
-		return true // before protocol 8, only the store's history tells
+		return true
+	}
+	if doc == keys.RecoveredID && l.hasClientsPurge() {
+		return true
 	}
 	return record != nil && keys.ParseOldPurge(record.Value).History != history
+}
+
+func (l *lister) hasClientsPurge() bool {
+	for key, byClient := range l.edits[token.Versions].clients {
+		if byClient && hasAnyPrefix([]byte(key), keys.PurgesPrefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasPurged reports whether a purge here has covered more of a document than the backup's had.
@@ -152,7 +166,7 @@ func (l *lister) commitCopy(ctx context.Context, c heldCopy, d *document, epoch 
 	}
 	used, _ := binary.Uvarint([]byte(stored))
 	raise := &wire.RawWrite_Entry{Key: keys.VersionsUsedKey, Value: binary.AppendUvarint(nil, max(used, keys.KeptNumber(c.keptKey)))}
-	unpurged := swap(keys.PurgedHereKey(keys.KeptDocument(c.keptKey)), string(c.purgedHere), string(c.purgedHere))
+	unpurged := swap(keys.PurgedHereKey(c.owner), string(c.purgedHere), string(c.purgedHere))
 	entries := slices.Concat(unpurged, []*wire.RawWrite_Entry{d.entry(), {Key: c.keptKey, Value: kept}, raise})
 	_, err = l.Write(ctx, token.Versions, operator.Write{Author: listAuthor, Epoch: epoch, Entries: entries})
 	return err

@@ -84,12 +84,17 @@ func (l *lister) planRecovered(ctx context.Context, n *news) (copies []heldCopy,
 			return nil, nil, err
 		case found[0] != nil, !isHeld && kept.Since > 0:
 		case l.isPurgedApartFrom(n.history, doc, found[1]):
-			missing = append(missing, keptName(d.key)+", which has been purged here")
+			why := ", which has been purged here"
+			if doc == keys.RecoveredID {
+				why = ", which may be of a document that has been purged here"
+			}
+			missing = append(missing, keptName(d.key)+why)
 		case copied.theirs == nil:
 			missing = append(missing, keptName(d.key))
 		default:
 			last = max(last+1, keys.KeptNumber(d.key))
-			copies = append(copies, heldCopy{record: entry{key: copied.key, value: copied.theirs.Value}, keptKey: keys.KeptKey(keys.RecoveredID, last)})
+			record := entry{key: copied.key, value: copied.theirs.Value}
+			copies = append(copies, heldCopy{record, keys.KeptKey(keys.RecoveredID, last), doc, found[1].GetValue()})
 		}
 	}
 	return copies, missing, nil

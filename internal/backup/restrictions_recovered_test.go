@@ -100,3 +100,39 @@ func TestAHoldOfAnIDWithoutAVersionCoversItsFirst(t *testing.T) {
 	_, err = here.Purge(t.Context(), &picketv1.PurgeRequest{DocumentId: "memo"})
 	require.ErrorContains(t, err, "legal hold")
 }
+
+// The old cluster can't tell that its recovered copy is of the memo, and nor can this one, which purges the memo.
+func TestARecoveredCopyIsNotBroughtInAfterAPurgeThatMayCoverIt(t *testing.T) {
+	old := newSite(t)
+	for _, id := range []string{"memo", "other"} {
+		_, _, err := old.versions.Commit(&wire.VersionCommand{Puts: []*wire.VersionCommand_Put{{Id: id, Version: &wire.Version{Content: 11, Chunks: 1}}}})
+		require.NoError(t, err)
+	}
+	first, overtaken, repeating := old.restored(), old.restored(), old.restored()
+	old.recoverCopy(1, keys.CopyPrefix+"of a lost put", 22)
+	purge := func(s *site, id string) {
+		s.edit(true, func() {
+			_, err := s.Purge(t.Context(), &picketv1.PurgeRequest{DocumentId: id})
+			require.NoError(t, err)
+		})
+	}
+
+	purge(first, "memo")
+	missing := first.copyHeld(first.listFrom(old))
+	require.Empty(t, first.keptTexts(keys.RecoveredID))
+	require.Equal(t, []string{`version 1 of "picket-recovered", which may be of a document that has been purged here`}, missing)
+
+	t.Log("the purge comes while the copy is on its way")
+	l, n := overtaken.listFrom(old)
+	copies, _, err := l.planCopies(t.Context(), n, nil)
+	require.NoError(t, err)
+	require.Len(t, copies, 1)
+	purge(overtaken, "memo")
+	require.Error(t, l.commitCopy(t.Context(), copies[0], &document{key: copies[0].record.key, version: recordOf(copies[0].record)}, nil))
+	require.Empty(t, overtaken.keptTexts(keys.RecoveredID))
+
+	t.Log("a purge of the old cluster's own keeps nothing out")
+	purge(old, "other")
+	repeating.catchUpWhole(old)
+	require.Equal(t, map[uint64]bool{22: true}, repeating.keptTexts(keys.RecoveredID))
+}

@@ -17,5 +17,9 @@ a mistyped id would look like a hold.
 
 **Test.** `restrictions_recovered_test.go`, and `TestACatchUpAcrossALossKeepsTheRecoveredVersions`.
 
-**Cost.** A recovered copy whose document neither cluster can name is copied even if that document has been purged in the new one.
-The receipt names `picket-recovered` from then on.
+**A copy after a purge.** At first a recovered copy whose document neither cluster can name was copied even if that document had been purged in the new one,
+which made a receipt untrue after it was given. A held put's copy has a random id, so nothing tells whose it is. Every purge now counts as covering
+`picket-recovered` in `keys.PurgedHereKey`, and the store refuses a copy that a purge has overtaken. A warning on every receipt was rejected, since it erases nothing.
+
+**Cost.** After any purge of its own, a restored cluster takes no such copy. The catch-up names each and exits with 1, and the text stays on the old disks.
+A copy that came before a purge stays on hold, and the receipt names `picket-recovered`.

@@ -11,7 +11,7 @@ type OldPurge struct{ History, Revision uint64 }
 
 // PurgedHereKey is written with every purge that covers a document in a restored cluster, and holds an OldPurge.
 // Its history is the one whose purges all of those have repeated, or else 0: only that history's kept versions may still
-// be copied in. Its revision is that of the last purge that named the document.
+// be copied in. Its revision is that of the last purge that named the document. Every purge counts as covering RecoveredID.
 func PurgedHereKey(doc string) []byte { return Derived.Key("purged here 1/" + doc) }
 
 // HoldWaitsKey says that a catch-up has a hold for a document, and can't place it yet. No client may purge the document meanwhile.

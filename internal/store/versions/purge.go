@@ -157,6 +157,7 @@ func (w *writer) purge(id string, record *wire.PurgeRecord) {
 	record.Copies = slices.Compact(record.Copies)
 	w.setMessage(key, record)
 	w.notePurgedHere(id, keys.OldPurge{History: record.RepeatsHistory, Revision: record.RepeatsRevision})
+	w.notePurgedHere(keys.RecoveredID, keys.OldPurge{History: record.RepeatsHistory}) // any of its versions may be this document's
 }
 
 // outlived returns the documents whose latest version is covered neither by this purge, nor was by the one that it repeats.
