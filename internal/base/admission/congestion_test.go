@@ -149,7 +149,7 @@ func TestOnlyRequestsThatOthersStandReadyForAreRefusedUnread(t *testing.T) {
 		ticket := mustOpen(t, lane, "app")
 		a := ticket.account
 		for range 2 * enoughReady {
-			a.queue = append(a.queue, &Ticket{asksFor: "flood"})
+			a.queue = append(a.queue, &Ticket{lane: lane, account: a, asksFor: "flood"})
 		}
 		a.backlog, lane.window.askedRate = backlog{overloads: true, marked: time.Now()}, 100
 		a.working = map[string]int{"flood": 1}

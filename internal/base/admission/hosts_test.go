@@ -51,6 +51,7 @@ type site struct {
 	lanes    []*Lane
 	gateways []*host
 	shard    *host
+	pools    []*pool // or nil
 	// A search costs its gateway and the shard so much, and each round meets so much noise, on average.
 	gatewayWork, shardWork, noise time.Duration
 	pressed                       time.Time
@@ -119,6 +120,7 @@ func (s *site) offer(o *outcome, load, seconds float64) {
 }
 
 func (s *site) search(gateway int, user string, shardWork time.Duration, noise [2]time.Duration) (held time.Duration, err error) {
+	defer s.connect(gateway)()
 	h, percent := s.gateways[gateway], s.gatewayWork/100
 	s.work(h, 2*percent)
 	ticket, err := s.lanes[gateway].Open("app")

@@ -63,6 +63,7 @@ type window struct {
 	began                    time.Time
 	asked, answered          int
 	times, queueing, besides []time.Duration
+	dials                    dials
 
 	// These are in requests a second. fullRate is what rate was at the latest cut, and firstRate at the first.
 	askedRate, rate, bestRate, fullRate, firstRate float64
@@ -119,7 +120,7 @@ func (w *window) measureRates(lasted time.Duration) {
 	if w.isNarrow { // so that the overload's end shows soon
 		askedSpan = shortSpan
 	}
-	w.askedRate += partOf(askedSpan, lasted) * (float64(w.asked)/lasted.Seconds() - w.askedRate)
+	w.askedRate += partOf(askedSpan, lasted) * (float64(w.dials.endRound(w.asked, lasted))/lasted.Seconds() - w.askedRate)
 	w.rate += partOf(rateSpan, min(lasted, shortSpan)) * (float64(w.answered)/lasted.Seconds() - w.rate) // a stall counts for little
 	if !w.isNarrow || w.size >= w.wide() {
 		w.bestRate *= 1 - partOf(bestSpan, lasted)
