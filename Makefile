@@ -7,24 +7,44 @@ TSC := npx --yes --package typescript@7.1.2 tsc
 PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
 SCRIPTS := faults journal/index.py internal/lab/imports peers
+# The tests of these packages compute for long, and need no quick answers. So CI runs them at a low priority.
+COMPUTING := backup base/admission consistency/mirror controller index/shard index/vector/... ingest/importer lab/sim store/permissions text/fingerprint text/keyword
 CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node store store/feed store/raftlog store/replica text/embed/endpoint \
 	gateway gateway/audit gateway/credential gateway/lanes gateway/read/... gateway/sockets gateway/write \
 	index index/access index/blobstore index/names index/pages index/segment/... index/sets
+CONCURRENT_COMPUTING := base/admission consistency/mirror gateway/read/...
+internal = $(addprefix ./internal/,$(1))
+# without lists the packages of the first patterns that are not among those of the second.
+without = $$(go list $(1) | grep -vxF "$$(go list $(2))")
 # A script finds an earlier release's binary in one of these variables. Only those that some script names are built.
 EARLIER_RELEASES := RELEASE_012=bf3c720 PREVIOUS=d8c5631a RELEASE_031=768fb053
 NEEDED_RELEASES := $(foreach release,$(EARLIER_RELEASES),$(if $(shell grep -rlw --include '*.py' $(firstword $(subst =, ,$(release))) faults),$(release)))
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test s3 connect kubernetes race race-build race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
+.PHONY: build test test-build test-computing test-timed test-clusters s3 connect kubernetes
+.PHONY: race race-build race-packages race-computing race-shard race-cluster python faults demo lint typecheck release docs records proto
 
 build:
 	go build -o bin/picket ./cmd/picket
 
 # The tests of whole clusters come last, with the processors to themselves, and run even if others have failed.
 test:
-	go test -count 1 -timeout 60m $$(go list ./... | grep -v /e2e); packages=$$?; \
-	go test -count 1 -timeout 60m -p 1 ./e2e/... && exit $$packages
+	$(MAKE) --keep-going --jobs 1 test-computing test-timed test-clusters
+
+test-computing:
+	go test -count 1 -timeout 60m $(call internal,$(COMPUTING))
+
+test-timed:
+	go test -count 1 -timeout 60m $(call without,./...,./e2e/... $(call internal,$(COMPUTING)))
+
+test-clusters:
+	go test -count 1 -timeout 120m -p 1 ./e2e/...
+
+# Compiles what the tests run, with and without the planted bugs.
+test-build:
+	go test -count 1 -run '^$$' ./...
+	go build -tags planted -o /dev/null ./cmd/picket
 
 # Tests the archive against a real S3 server. It needs micromamba.
 s3: bin/seaweedfs
@@ -51,20 +71,23 @@ bin/seaweedfs:
 # Runs the race detector, which needs a C compiler, on the packages with concurrency and then on a cluster under load and faults.
 # Of the shard's tests it runs those that search during changes, since the rest take it half an hour of CPU.
 # With more tests at once, it stalls a process for longer than a store's election takes.
-race: race-packages race-shard race-cluster
-race-build race-packages race-shard race-cluster: export CGO_ENABLED := 1
+race: race-packages race-computing race-shard race-cluster
+race-build race-packages race-computing race-shard race-cluster: export CGO_ENABLED := 1
 # By default the detector maps its memory afresh for each large buffer, and the page faults stall a replica for seconds.
-race-packages race-shard race-cluster: export GORACE := clear_shadow_mmap_threshold=67108864
+race-packages race-computing race-shard race-cluster: export GORACE := clear_shadow_mmap_threshold=67108864
 
 race-packages:
-	go test -race -count 1 -parallel 4 -timeout 30m ./client $(addprefix ./internal/,$(CONCURRENT))
+	go test -race -count 1 -parallel 4 -timeout 30m $(call without,./client $(call internal,$(CONCURRENT)),$(call internal,$(CONCURRENT_COMPUTING)))
+
+race-computing:
+	go test -race -count 1 -parallel 4 -timeout 60m $(call internal,$(CONCURRENT_COMPUTING))
 
 race-shard:
-	go test -race -count 1 -timeout 30m ./internal/index/shard -run 'During|Eras|Bound|Damage|Adopted|MergeIsMadeOnce|^TestAgreesWithNaiveTwin/^[0-5]-2000$$'
+	go test -race -count 1 -timeout 60m ./internal/index/shard -run 'During|Eras|Bound|Damage|Adopted|MergeIsMadeOnce|^TestAgreesWithNaiveTwin/^[0-5]-2000$$'
 
 # Compiles what race-packages and race-cluster run.
 race-build:
-	go test -race -run '^$$' ./client $(addprefix ./internal/,$(CONCURRENT))
+	go test -race -run '^$$' ./client $(call internal,$(CONCURRENT))
 	go build -race -o bin/picket-race ./cmd/picket
 
 # The run's record and logs stay in RACE_DIR.

@@ -127,6 +127,7 @@ func TestWhatClosesAppliesBesideARowThatAKeyMayNotWrite(t *testing.T) {
 }
 
 func TestEveryKindOfRestrictionAppliesBesideARowThatAKeyMayNotWrite(t *testing.T) {
+	t.Parallel()
 	closings := map[string][]string{
 		"level":    {"doc:marine/level,level,2,"},
 		"until":    {"doc:marine/until,viewer,user:ben,2020-01-01T00:00:00Z"},

@@ -20,6 +20,7 @@ import (
 // The second user sees enough for the samples of one slice to suffice. The first would, if the documents that the
 // shards wrongly take for visible were counted.
 func TestNothingHiddenChangesTheAnswersOfAUserWhoSeesMuch(t *testing.T) {
+	t.Parallel()
 	random := seeded(1)
 	skewed := func() int { return int(math.Exp(6 * random.Float64())) }
 	common, more := tinyChunks("common", 160_000, skewed), tinyChunks("more", 200_000, skewed)

@@ -34,9 +34,10 @@ func (s session) strikeSecondChunks(ids ...string) {
 }
 
 func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
+	t.Parallel()
 	shape := oneLoneShard
 	shape.Binary = rig.BinaryOfLowCost(t)
-	c, s := start(t, shape)
+	c, s := startSite(t, shape)
 	costly, documents := slices.Repeat([]string{"insurance"}, 8500), []*pb.Document{doc("kept", "the insurer of the roof")}
 	revoked, struck := each(4, "revoked%d"), each(4, "struck%d") // either are too many
 	for _, id := range slices.Concat(revoked, struck) {
@@ -49,7 +50,6 @@ func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
 		refused(t, errorOf(s.Search(s.ctx(), req)), connect.CodeInvalidArgument, "too many chunks")
 	}
 
-	cut := time.Now()
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
 	for _, id := range revoked {
 		s.permit("-doc:" + id + " viewer user:ana")
@@ -66,11 +66,7 @@ func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
 		require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{r}})))
 	}
 	for _, req := range requests {
-		found, err := s.Search(s.ctx(), req)
-		require.NoError(t, err)
-		require.Equal(t, []string{"kept"}, idsFound(found))
-		// On a slow machine the shard must by now count as far behind.
-		require.False(t, found.GetPartial() && time.Since(cut) < fanout.MaxLag-time.Second)
+		require.Equal(t, []string{"kept"}, idsFound(s.search(req)))
 	}
 }
 

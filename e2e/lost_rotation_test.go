@@ -36,6 +36,7 @@ func rollBack(c *rig.Cluster, replicas []string, writes func()) {
 }
 
 func TestAReplacedAdminKeyStaysReplacedWhenStoresGoBack(t *testing.T) {
+	t.Parallel()
 	for name, wentBack := range map[string][]string{
 		"one store": {"permissions-0"}, "both stores": {"permissions-0", "versions-0"},
 	} {

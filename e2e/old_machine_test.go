@@ -18,6 +18,7 @@ import (
 // Every replica of both stores is replaced while it is cut off. The old ones go on, and vouch for each
 // other to a gateway with the old cluster.json. Only an index node can tell that gateway.
 func TestAGatewayBesideReplacedStoresGetsNoContent(t *testing.T) {
+	t.Parallel()
 	for name, replicas := range map[string]int{"only replicas": 1, "majorities": 3} {
 		t.Run(name, func(t *testing.T) {
 			shape := cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: replicas, Gateways: 1}

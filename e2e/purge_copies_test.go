@@ -19,6 +19,7 @@ import (
 
 // The copies of a put that is skipped are staged, and no record ever names them. A held document's have random ids, on any shard.
 func TestAReceiptIsTrueOfCopiesThatNoRecordNames(t *testing.T) {
+	t.Parallel()
 	for _, held := range []bool{false, true} {
 		t.Run(fmt.Sprint("held=", held), func(t *testing.T) {
 			settings := cluster.Settings{KeepSuperseded: time.Hour}

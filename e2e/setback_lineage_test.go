@@ -30,6 +30,7 @@ func (f importedFolder) writeSections(name string, words ...string) {
 
 // The twin is the cluster itself, just before it goes back. Files take the names that innocent ones have left.
 func TestTheSameFilesAreServedAfterLostRenamesAndRetractions(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{0, 1, 2, 20} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c, s := start(t, smallest)
@@ -125,6 +126,7 @@ func TestALostRetractionFollowsASectionThatWasCutOut(t *testing.T) {
 }
 
 func TestALostRetractionReachesTheFileThatItsSectionCameFrom(t *testing.T) {
+	t.Parallel()
 	for _, importedAs := range []string{"", "other.md"} { // during the hold
 		t.Run(importedAs, func(t *testing.T) {
 			c, s := start(t, smallest)
@@ -162,6 +164,7 @@ func TestALostRetractionReachesTheFileThatItsSectionCameFrom(t *testing.T) {
 }
 
 func TestALostRetractionTellsANamesakeFromASectionUnderTheOldName(t *testing.T) {
+	t.Parallel()
 	for _, word := range []string{"cobalt", "zircon"} {
 		t.Run(word, func(t *testing.T) {
 			c, s := start(t, smallest)
@@ -302,6 +305,7 @@ func TestASecondReleaseLeavesCorrectionsAlone(t *testing.T) {
 }
 
 func TestAPurgeCountsThoughItsGatewayStoppedWhileThePermissionStoreWasDown(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"kept", "lost", "older"} {
 		t.Run(disk, func(t *testing.T) {
 			c, s := start(t, quickToErase())

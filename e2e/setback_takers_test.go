@@ -9,6 +9,7 @@ import (
 )
 
 func TestALostRenameAndRetractionLeaveTheOldNameFree(t *testing.T) {
+	t.Parallel()
 	for _, isErased := range []bool{false, true} {
 		t.Run(fmt.Sprint("erased=", isErased), func(t *testing.T) {
 			options := smallest

@@ -59,6 +59,7 @@ func (f importedFolder) load() { picket(f.t, "import", "--dir", f.c.Dir, "--fold
 
 // The twin is the cluster itself, just before it goes back.
 func TestRenamedFoldersAndScansKeepTheirReadersWhenThePermissionStoreGoesBack(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c, s := start(t, smallest)

@@ -31,9 +31,10 @@ func (s session) requireOnlyThePageIsLeft(ids ...string) {
 // Under the last release's protocol, two chunks are retracted after a backup, and another chunk of each document keeps that
 // text on the disk. One cluster is restored and caught up from those disks, and the other is upgraded.
 func TestWhatTheLastReleaseLeftInChunksIsErased(t *testing.T) {
+	t.Parallel()
 	shape := smallClusterWith(cluster.Embedding{})
 	shape.Founder = rig.BinaryBehind(t)
-	c, s := start(t, shape)
+	c, s := startSite(t, shape)
 	backup, disks := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	const headingOfBoth = "The zebrawood informant is paid by the broker"
 	alsoInLabel := withSectionOfFirstChunk("both", headingOfBoth)

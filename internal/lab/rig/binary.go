@@ -85,8 +85,11 @@ func BinaryBehind(t testing.TB) string {
 }
 
 // BinaryOfLowCost builds a picket that allows a ranked search only the work of a count, so that fewer chunks make one too costly.
+// Its shards may also lag for an hour, so that no answer turns partial because a slow machine took long to change so many chunks.
 func BinaryOfLowCost(t testing.TB) string {
-	return buildEdited(t, edit{"internal/index/shard/policy.go", "rankingAllowance: ", "1 + 0 * "})
+	return buildEdited(t,
+		edit{"internal/index/shard/policy.go", "rankingAllowance: ", "1 + 0 * "},
+		edit{"internal/fanout/lag.go", "\tMaxLag = ", "time.Hour + "})
 }
 
 //go:embed last_fields.txt
@@ -120,29 +123,62 @@ func BinaryAt(t testing.TB, protocol int) string {
 // An edit inserts a term after some text, in a file of the source.
 type edit struct{ file, after, term string }
 
-// buildEdited gives the compiler other copies of some files, so the product has no switch for this.
+// editedBuilds has a function for each list of edits, which builds picket with them once.
+var editedBuilds sync.Map
+
 func buildEdited(t testing.TB, edits ...edit) string {
 	t.Helper()
-	root, err := moduleRoot()
+	require.NotEmpty(t, scratch, "TestMain must call rig.Main")
+	once, _ := editedBuilds.LoadOrStore(fmt.Sprint(edits), sync.OnceValues(func() (string, error) { return buildWith(edits) }))
+	path, err := once.(func() (string, error))()
 	require.NoError(t, err)
-	dir, copies := t.TempDir(), map[string]string{}
+	return path
+}
+
+// buildWith gives the compiler other copies of some files, so the product has no switch for this.
+// It compiles most of the product again, so it yields the processors to the other tests' clusters.
+func buildWith(edits []edit) (string, error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return "", err
+	}
+	dir, err := os.MkdirTemp(scratch, "edited-")
+	if err != nil {
+		return "", err
+	}
+	copies := map[string]string{}
 	for _, e := range edits {
 		original, edited := filepath.Join(root, e.file), filepath.Join(dir, filepath.Base(e.file))
-		source, err := os.ReadFile(cmp.Or(copies[original], original))
-		require.NoError(t, err)
-		require.Equal(t, 1, bytes.Count(source, []byte(e.after)), "%q in %s", e.after, e.file)
-		require.NoError(t, os.WriteFile(edited, bytes.Replace(source, []byte(e.after), []byte(e.after+e.term), 1), 0o600))
+		if err := e.apply(cmp.Or(copies[original], original), edited); err != nil {
+			return "", err
+		}
 		copies[original] = edited
 	}
 	overlay, path := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "picket")
 	replacements, err := json.Marshal(map[string]map[string]string{"Replace": copies})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(overlay, replacements, 0o600))
-	cmd := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "./cmd/picket")
+	if err != nil {
+		return "", err
+	}
+	if err := os.WriteFile(overlay, replacements, 0o600); err != nil {
+		return "", err
+	}
+	cmd := exec.Command("nice", "go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "./cmd/picket")
 	cmd.Dir = root
-	output, err := cmd.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return path
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building picket with edits: %w\n%s", err, output)
+	}
+	return path, nil
+}
+
+func (e edit) apply(from, to string) error {
+	source, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	if count := bytes.Count(source, []byte(e.after)); count != 1 {
+		return fmt.Errorf("%s has %q %d times", e.file, e.after, count)
+	}
+	return os.WriteFile(to, bytes.Replace(source, []byte(e.after), []byte(e.after+e.term), 1), 0o600)
 }
 
 var moduleRoot = sync.OnceValues(func() (string, error) {

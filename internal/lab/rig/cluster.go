@@ -31,7 +31,7 @@ const Patience = 90 * time.Second
 
 // slots bounds how many tests with clusters one process runs at once. holders has their names.
 var (
-	slots   = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))
+	slots   = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	holders sync.Map
 )
 

@@ -41,6 +41,7 @@ const (
 )
 
 func TestRecallOnEveryKindOfData(t *testing.T) {
+	t.Parallel()
 	for _, kind := range corpora {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()
@@ -174,6 +175,7 @@ func FuzzLoad(f *testing.F) {
 // A user who sees an eighth of the rows, in one run, must not pay for the others. Where the best rows score high, they
 // must not pay for all of their own either.
 func TestOnlyWhatIsNearAndVisibleIsRead(t *testing.T) {
+	t.Parallel()
 	t.Run("tight topics", func(t *testing.T) {
 		read, visible := readNearAndVisible(t, 400, 0.3)
 		require.Less(t, 2*read, visible)

@@ -31,6 +31,7 @@ func TestARowThatReachesTheKthScoreHasWhatTheTargetNeeds(t *testing.T) {
 // Where thousands of rows tie to within what their tails can tell, even scoring them all misses some. So the twin is
 // a segment without a centring, in which a search scores nearly every row.
 func TestRecallHoweverCrowdedTheRows(t *testing.T) {
+	t.Parallel()
 	for _, noise := range []float32{0.03, 0.1, 0.3, 1, 2} {
 		c := drawCorpus(30_000, 0, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[0], noise) })
 		seg, twin, s := buildWithCells(t, c.rows), build(t, c.rows), c.searcher()

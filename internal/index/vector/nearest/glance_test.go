@@ -43,6 +43,7 @@ func TestAGlanceMissesFewRowsAndPassesFew(t *testing.T) {
 }
 
 func TestASearchFindsTheRowsThatItMustBeSureOf(t *testing.T) {
+	t.Parallel()
 	for _, kind := range corpora[:3] {
 		e := newExam(t, kind.make(t, 60_000, 40), 1)
 		s := e.searcher()

@@ -293,6 +293,7 @@ func (e *exam) ask(s *Searcher, q *question, copies Copies) (o outcome) {
 }
 
 func TestRecallOfEveryKindOfQuestion(t *testing.T) {
+	t.Parallel()
 	for _, kind := range corpora[:3] {
 		t.Run(kind.name, func(t *testing.T) {
 			e := newExam(t, kind.make(t, 200_000, 150), 1)

@@ -17,6 +17,7 @@ func plus(a Vector, weight float32, b Vector) Vector {
 
 // Each rare subject has ten rows, among many that are about a few common topics. No sample of the rows says where they lie.
 func TestRecallOnRareSubjects(t *testing.T) {
+	t.Parallel()
 	const rows, subjects, each = 120_000, 150, 10
 	common := func(rng *rand.Rand) Vector { return topics[rng.IntN(40)] }
 	for name, rare := range map[string]func(rng *rand.Rand, subject Vector) Vector{

@@ -59,6 +59,7 @@ func (d *dealt) gather(t *testing.T, s *Searcher, q *Vector, ask int) (scores []
 }
 
 func TestShardsTogetherFindTheBestOfAll(t *testing.T) {
+	t.Parallel()
 	for _, kind := range corpora {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 
 // A first segment sets the kth score. The second has ten rows that only just beat it, so every one is at the margin.
 func TestFewRowsAtTheKthScoreAreLostWithAnyNumberOfTables(t *testing.T) {
+	t.Parallel()
 	const queries, each = 400, 10
 	rng, scores := rand.New(rand.NewPCG(19, 1)), []float32{0.55, 0.7, 0.85, 0.97}
 	rows, asked := uniform(rng, 100_000), uniform(rng, queries*len(scores))
@@ -50,6 +51,7 @@ func TestFewRowsAtTheKthScoreAreLostWithAnyNumberOfTables(t *testing.T) {
 // library gets tables of its own, and later it moves. Searches are right throughout, and cheaper with those tables.
 // Recall is about 0.98 in every state. That of 200 queries deviates by 0.003, so the limit holds whatever the tables' seeds.
 func TestTablesFollowWhatMostUsersSee(t *testing.T) {
+	t.Parallel()
 	const shelves, shelf = 100, 4096
 	const rows = 4*shelves*shelf - 100 // the last stripe is short
 	c := drawCorpus(rows, 200, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[rng.IntN(400)], 0.6) })
