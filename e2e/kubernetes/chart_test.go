@@ -19,7 +19,7 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-var readyDelay = flag.Int("ready-delay", 1, "the chart's readyDelaySeconds")
+var readyDelay = flag.Int("ready-delay", 5, "the chart's readyDelaySeconds during the upgrade, which must cover -dns-lag and a call to the old address")
 
 func TestAnUpgradeReplacesEachPodInTurn(t *testing.T) {
 	unshared(t, func() {
@@ -55,7 +55,7 @@ func (s *site) install() {
 	_, err := try(s.picket("bundle", "--format", "values"), "helm", "template", chart, "--namespace", "other", "--set", "image=x", "--values", "-")
 	require.ErrorContains(s.t, err, "hosts are in the namespace search")
 
-	s.apply("image=picket:1", "monitoring.enabled=true", fmt.Sprint("readyDelaySeconds=", *readyDelay))
+	s.apply("image=picket:1", "monitoring.enabled=true", "readyDelaySeconds=1")
 	for _, p := range s.nodePods(12) {
 		require.True(s.t, strings.HasSuffix(p.Metadata.Name, "-"+zoneOf(p)+"-0"), "%s runs on %s", p.Metadata.Name, p.Spec.NodeName)
 	}
@@ -109,7 +109,7 @@ func (s *site) checkKeys() {
 func (s *site) upgrade() {
 	before := s.nodePods(12)
 	s.underLoad(func(l *load) {
-		s.apply("image=picket:2")
+		s.apply("image=picket:2", fmt.Sprint("readyDelaySeconds=", *readyDelay))
 		l.awaitRound()
 		require.Equal(s.t, before, s.nodePods(12), "helm alone should replace no pod")
 		defer s.mayStart.Store(s.mayStart.Swap(new(l.awaitRound)))

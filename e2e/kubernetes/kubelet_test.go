@@ -35,10 +35,12 @@ type kubelet struct {
 	lostZone atomic.Value
 	// turns has a mutex for each name, since a pod's volume is free only once its predecessor has ended.
 	turns sync.Map
+	// inDNS has the addresses that the controller has published.
+	inDNS *sync.Map
 }
 
-func startKubelet(t *testing.T, api *controlPlane) *kubelet {
-	k := &kubelet{t: t, api: api, dir: t.TempDir(), binary: os.Getenv(binaryVariable)}
+func startKubelet(t *testing.T, api *controlPlane, inDNS *sync.Map) *kubelet {
+	k := &kubelet{t: t, api: api, inDNS: inDNS, dir: t.TempDir(), binary: os.Getenv(binaryVariable)}
 	k.mayStart.Store(new(func() {}))
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -155,7 +157,9 @@ func (s *sandbox) runContainer(ctx context.Context, network string) (code int, e
 	isReady, began, refresh := false, time.Now(), rate.Sometimes{Interval: 2 * time.Second}
 	for !s.isDeleted.Load() && clock.Sleep(running, 100*time.Millisecond) {
 		refresh.Do(func() { err = errors.Join(err, s.project()) })
-		if !isReady && s.passes(spec.ReadinessProbe, began) && s.passes(spec.LivenessProbe, began) {
+		if _, isPublished := s.inDNS.Load(s.address()); !isPublished && spec.ReadinessProbe != nil {
+			began = time.Now() // a slow controller must not use up the probe's delay
+		} else if !isReady && s.passes(spec.ReadinessProbe, began) && s.passes(spec.LivenessProbe, began) {
 			isReady = true
 			s.report("Running", "True", `{"running": {}}`)
 		}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,16 +35,21 @@ func startNetwork(t *testing.T) {
 }
 
 // serveDNS names the pods that the real controller has published for headless services, a little late.
-func serveDNS(t *testing.T, api *controlPlane) {
+// It returns the set of addresses that it has been told of.
+func serveDNS(t *testing.T, api *controlPlane) *sync.Map {
 	conn, err := net.ListenPacket("udp", bridge+":53")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	var names atomic.Value
 	names.Store(map[string]netip.Addr{})
+	told := &sync.Map{}
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(200 * time.Millisecond) {
 			if published, err := api.publishedNames(); err == nil {
 				time.AfterFunc(*dnsLag, func() { names.Store(published) })
+				for _, address := range published {
+					told.Store(address.String(), true)
+				}
 			}
 		}
 	}()
@@ -60,6 +66,7 @@ func serveDNS(t *testing.T, api *controlPlane) {
 			}
 		}
 	}()
+	return told
 }
 
 func answer(query dnsmessage.Message, names map[string]netip.Addr) *dnsmessage.Message {

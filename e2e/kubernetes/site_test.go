@@ -31,8 +31,7 @@ func newSite(t *testing.T) *site {
 	startNetwork(t)
 	api := startControlPlane(t)
 	run(t, fixtures(), "kubectl", "create", "--filename", "-")
-	serveDNS(t, api)
-	s := &site{kubelet: startKubelet(t, api), prod: filepath.Join(t.TempDir(), "prod")}
+	s := &site{kubelet: startKubelet(t, api, serveDNS(t, api)), prod: filepath.Join(t.TempDir(), "prod")}
 	var hosts strings.Builder
 	for _, zone := range []string{"a", "b", "c"} {
 		for _, role := range cluster.Roles {
