@@ -36,17 +36,27 @@ func (k *ranking) judgeKeptPlace(fitting []*keyword.Scorer, visible []chunk) (is
 }
 
 // bestHoldsItsPlace reports whether that chunk may be in the first result's document, which max_per_document allows no other.
+// The visible chunks, of which nearest is the best, lack those of all such full documents.
 func (k *ranking) bestHoldsItsPlace(scorer *keyword.Scorer, nearest float64) bool {
 	if k.req.GetMaxPerDocument() != 1 {
 		return false
 	}
-	state := k.versions.at(k.results[0].GetDocumentId(), k.event.Point.Versions)
-	for position := range state.version.Chunks {
-		if cosine, hasWord := k.nearness(scorer, state.version, position); hasWord && cosine >= nearest && !state.withdrawn(position) {
-			return true
+	inFirst := math.Inf(-1)
+	for i, r := range k.results {
+		d := k.versions.byID[r.GetDocumentId()]
+		state := d.states.at(k.event.Point.Versions)
+		for position := range state.version.Chunks {
+			cosine, hasWord := k.nearness(scorer, state.version, position)
+			switch {
+			case !hasWord || state.withdrawn(position):
+			case i == 0:
+				inFirst = max(inFirst, cosine)
+			case k.indexed.sees(d, state.version, position):
+				nearest = max(nearest, cosine-2*scoreError)
+			}
 		}
 	}
-	return false
+	return inFirst >= nearest
 }
 
 func (k *ranking) nearness(scorer *keyword.Scorer, v *version, position int) (cosine float64, hasWord bool) {

@@ -17,25 +17,28 @@ func byWords(text string, others ...*picketv1.Document) edit {
 		req.Vector, req.Text, req.Mode = nil, text, picketv1.SearchMode_SEARCH_MODE_KEYWORD
 		k := ranking{search: &search{req: req}, query: keyword.Parse(text), reader: keyword.NewReader()}
 		defer k.reader.Close()
-		var counted []doubt
-		for _, d := range append(others, memo(1)) {
-			counted = append(counted, doubt{{version: &version{Document: d}}})
-		}
-		scorer := k.query.Scorer(k.weigh(counted, 0))
+		scorer := k.query.Scorer(k.weigh(memoAnd(others), 0))
 		for _, r := range resp.Results {
 			r.Score, _, _ = k.score(scorer, &version{Document: memo(r.Version)}, r.Title, int(r.Chunk))
 		}
 	}
 }
 
+func memoAnd(others []*picketv1.Document) (counted []doubt) {
+	for _, d := range append(others, memo(1)) {
+		counted = append(counted, doubt{{version: &version{Document: d}}})
+	}
+	return counted
+}
+
 // byBoth turns a search into a hybrid one, and gives each result its score.
-func byBoth(text string) edit {
+func byBoth(text string, others ...*picketv1.Document) edit {
 	return func(req *request, resp *response) {
 		req.Text, req.Mode = text, picketv1.SearchMode_SEARCH_MODE_HYBRID
 		k := ranking{search: &search{req: req}, query: keyword.Parse(text), reader: keyword.NewReader()}
 		defer k.reader.Close()
 		k.query.BesideVector = true
-		scorer := k.query.Scorer(k.weigh([]doubt{{{version: &version{Document: memo(1)}}}}, 0))
+		scorer := k.query.Scorer(k.weigh(memoAnd(others), 0))
 		for _, r := range resp.Results {
 			k.reader.Read(r.Title, r.Text)
 			points, _ := scorer.Score(k.reader)
@@ -52,6 +55,29 @@ func (s *script) putOther() *picketv1.Document {
 	s.versionWrite(history.Put, &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{d}, RequestId: s.id()},
 		&picketv1.PutDocumentsResponse{Versions: []uint64{1}})
 	return d
+}
+
+// searchOnePerDocument puts three documents, each with a chunk that has both words and a nearer one that has one of them.
+// The nearer ones lie so far off the query. Ana gets the chunks of the first two documents that have both words.
+func (s *script) searchOnePerDocument(offsets ...float32) {
+	var all []*picketv1.Document
+	for i, id := range []string{"a", "b", "c"} {
+		all = append(all, &picketv1.Document{Id: id, Chunks: []*picketv1.Chunk{
+			{Text: "flood storm", Vector: []float32{4, float32(4 + i)}}, {Text: "flood cover", Vector: []float32{4, offsets[i]}},
+		}})
+		s.permit(add("doc:"+id, "viewer", "user:ana"))
+	}
+	s.versionWrite(history.Put, &picketv1.PutDocumentsRequest{Documents: all, RequestId: s.id()},
+		&picketv1.PutDocumentsResponse{Versions: []uint64{1, 1, 1}})
+	s.wait(2 * oldAge)
+	firstTwo := func(_ *request, resp *response) {
+		for _, d := range all[:2] {
+			c := d.Chunks[0]
+			resp.Results = append(resp.Results,
+				&picketv1.Result{DocumentId: d.Id, Version: 1, Snapshot: "token", Score: float32(4 / length(c.Vector)), Text: c.Text})
+		}
+	}
+	s.search(1, nil, capped(1), firstTwo, byBoth("flood storm", all...))
 }
 
 var keywords = []story{
@@ -95,6 +121,9 @@ var keywords = []story{
 		s.wait(2 * oldAge)
 		s.search(1, []uint32{3, 4}, byBoth("chunk 3 4"))
 	}},
+	{"that chunk in the best result's full document", nil, func(s *script) { s.searchOnePerDocument(0, 2, 3) }},
+	{"that chunk in the second result's full document", breaks(BestMatches), func(s *script) { s.searchOnePerDocument(2, 0, 3) }},
+	{"that chunk in another document", breaks(BestMatches), func(s *script) { s.searchOnePerDocument(2, 3, 0) }},
 	{"a better match that is left out beside it", breaks(BestMatches), func(s *script) {
 		s.wait(2 * oldAge)
 		s.search(1, []uint32{4, 0}, byBoth("chunk 3 4"))
