@@ -2,6 +2,7 @@ package index
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,12 @@ func TestAnEmptyReplicaStartsFromAPeersSegments(t *testing.T) {
 		}
 		return segments
 	}
-	w.eventually(func() bool { return !w.status(shard0[0]).Merging && len(saved(shard0[0])) == 1 })
+	w.eventually(func() bool { // a segment is offered a little after it is saved
+		listed := &wire.SegmentOffers{}
+		err := w.peers[shard0[0]].Call(w.Context(), wire.MethodListSegments, &wire.Empty{}, listed)
+		return err == nil && len(listed.Offers) == 1 && !w.status(shard0[0]).GetMerging() &&
+			slices.Equal(saved(shard0[0]), []string{listed.Offers[0].Name + ".catalog"})
+	})
 	want, _, err := w.search(shard0[0])
 	require.NoError(t, err)
 

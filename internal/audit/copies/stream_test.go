@@ -73,14 +73,21 @@ func (w *world) respond() (waited time.Duration, holders []string) {
 }
 
 func TestAResponseWaitsForTheFirstOfTwoKeepers(t *testing.T) {
-	for slowOne, other := range map[string]string{"index-0-1": "versions-0", "versions-0": "index-0-1"} {
+	for _, c := range []struct {
+		slowOne, other string
+		firstWaits     time.Duration
+	}{
+		{"index-0-1", "versions-0", time.Millisecond},
+		{"versions-0", "index-0-1", 9 * time.Millisecond}, // one response waits to see that the lead is late
+	} {
 		inRunningWorld(t, func(w *world, delays *sync.Map) {
+			other := c.other
 			w.respond()
 			time.Sleep(time.Second)
-			delays.Store(slowOne, time.Hour)
+			delays.Store(c.slowOne, time.Hour)
 			delays.Store(other, time.Millisecond)
 			waited, holders := w.respond()
-			require.LessOrEqual(t, waited, lateAfter+time.Millisecond, "only the first response waits to see that the lead is late")
+			require.LessOrEqual(t, waited, c.firstWaits)
 			require.Contains(t, holders, other)
 			for range 300 { // these outlast the slow keeper's timeout, and two reviews that try it again
 				waited, holders := w.respond()

@@ -44,7 +44,7 @@ var (
 type lazyStores struct {
 	t                      *testing.T
 	acknowledged, mirrored uint64
-	moving                 sync.Mutex // CatchUp waits in two goroutines
+	moving                 sync.Mutex // CatchUp waits in a second goroutine, which may outlast it
 }
 
 func pairAt(revision uint64) token.Pair {
@@ -64,6 +64,8 @@ func (s *lazyStores) AwaitMirror(_ context.Context, pair token.Pair) {
 
 func (s *lazyStores) AtSnapshot(ctx context.Context, bound token.Token, user string, read func(*mirror.Snapshot)) error {
 	s.AwaitMirror(ctx, bound.Pair)
+	s.moving.Lock()
+	defer s.moving.Unlock()
 	m, at, version := mirror.New(), pairAt(s.mirrored), &wire.Version{Number: 2, Content: latest.Key().ID, Chunks: 2}
 	if s.mirrored >= retracted {
 		version.RetractedChunks = []uint32{1}
@@ -82,6 +84,8 @@ func (s *lazyStores) AtSnapshot(ctx context.Context, bound token.Token, user str
 type unfenced struct{ *lazyStores }
 
 func (s unfenced) BeginFence() PendingFence {
+	s.moving.Lock()
+	defer s.moving.Unlock()
 	f := fence.Fence{Pair: pairAt(s.mirrored), Time: 1}
 	return func(context.Context, token.Pair) (fence.Fence, error) { return f, nil }
 }

@@ -33,15 +33,15 @@ func TestAShortModelsSegmentsServeWhileTheyChangeEngines(t *testing.T) {
 			tuning := small
 			tuning.engineFor = vector.LongEngine // as releases before 0.3.0 did
 			w := newTwinIn(t, embed.Space{Dimensions: dimensions, Model: "short"}, 1, tuning)
-			// Which rows share a segment depends on the timing of merges. About 3 hits in 400 are then near-ties in the wrong order.
+			// Which rows share a segment depends on the timing of merges. Of 4,000 hits, 10 to 35 are not among the best.
 			check := func() {
 				found := 0
-				for range 40 {
+				for range 400 {
 					_, best := w.check(w.query(10, "user:ana"))
 					require.GreaterOrEqual(t, best, 6) // chance gives fewer in one search of 100 million
 					found += best
 				}
-				require.GreaterOrEqual(t, found, 380)
+				require.GreaterOrEqual(t, found, 3940)
 				w.check(w.query(1000, "user:ana"))
 			}
 			w.grant("folder:f", "user:ana")
