@@ -13,6 +13,7 @@ import (
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -112,6 +113,30 @@ func TestChangedSinceGivesOnlyTheFilesThatHaveChanged(t *testing.T) {
 		require.True(t, since(bad).GetStartOver(), bad)
 	}
 	refused(t, errorOf(service.DescribeDocuments(s.ctx(), &pb.DescribeDocumentsRequest{ChangedSince: new(""), Prefix: "share/"})), connect.CodeInvalidArgument)
+}
+
+func TestAnImportBringsBackLostContentThatItsCacheCallsLoaded(t *testing.T) {
+	const text = "The reserve is nine hundred."
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
+	share, service := newCachedShare(t), loadServiceWith(t, c, "documents")
+	share.save("memo.md", text)
+	share.load(c)
+	s.permit("folder:share viewer user:ana")
+	since := func(cursor string) *pb.DescribeDocumentsResponse {
+		resp, err := service.DescribeDocuments(s.ctx(), &pb.DescribeDocumentsRequest{ChangedSince: &cursor})
+		require.NoError(t, err)
+		return resp
+	}
+	cursor := since("").GetCursor()
+
+	c.Kill("index-0-0")
+	require.False(t, since(cursor).GetStartOver(), "a shard that is only down costs nobody a cache")
+	c.Wipe("index-0-0")
+	c.Start("index-0-0")
+	rig.Eventually(t, "the gateway knows of the loss", func() bool { return since(cursor).GetStartOver() })
+	share.load(c)
+	require.Equal(t, []string{text}, s.texts("ana"))
+	require.False(t, since(cursor).GetStartOver())
 }
 
 func TestACacheFromBeforeAClusterWentBackHidesNothingFromAnImport(t *testing.T) {

@@ -88,7 +88,7 @@ def page(bugs: list[Issue], limits: list[Issue]) -> str:
 
 def count(bugs: list[Issue]) -> str:
     if not bugs:
-        return "No open bug has a script."
+        return "No open bug is known."
     leaks, wrong = (sum(bug.harm == harm for bug in bugs) for harm in ("leak", "wrong"))
     return f"Open bugs: {len(bugs)}, of which {leaks} can leak or lose data, and {wrong} can give a wrong answer."
 

@@ -98,6 +98,13 @@ func (l *Layout) owns(s *shard) bool { return slices.Contains(l.Placement.Owner,
 // Home returns the shard that searches a document.
 func (l *Layout) Home(doc string) int { return int(l.Placement.Owner[keys.Partition(doc)]) }
 
+// LacksContent reports whether every shard has a replica in service, and yet none has all the content of some partition.
+func (l *Layout) LacksContent() bool {
+	isInService := func(r *replica) bool { return r.up() && r.progress.Load() != nil }
+	isDown := func(s *shard) bool { return l.owns(s) && !slices.ContainsFunc(s.replicas, isInService) }
+	return !slices.ContainsFunc(l.shards, isDown) && !l.Reachable(token.Pair{})
+}
+
 // Reachable reports whether the replicas that last answered, and had need, search every partition between them.
 func (l *Layout) Reachable(need token.Pair) bool {
 	var all coverage

@@ -21,7 +21,12 @@ import (
 func (svc *Service) Loading() loading.Service { return svc.loadingWith(loadBackend{svc}) }
 
 func (svc *Service) loadingWith(backend loading.Backend) loading.Service {
-	return loading.Service{Backend: backend, Space: svc.Space.String(), ReadsFirst: svc.readsFirst}
+	return loading.Service{Backend: backend, Space: svc.Space.String(), ReadsFirst: svc.readsFirst, LacksContent: svc.lacksContent}
+}
+
+func (svc *Service) lacksContent(ctx context.Context) bool {
+	layout, err := svc.CurrentLayout(ctx)
+	return err == nil && layout.LacksContent()
 }
 
 // readsFirst says whose text must go nowhere if its put is refused: what the endpoint would get, and what may be purged.

@@ -59,6 +59,9 @@ func (s Service) describeChanges(ctx context.Context, since string) (*picketv1.D
 	if !ok || last.at.History != fence.History || last.at.Revision > fence.Revision {
 		return s.startOver(ctx, roots.GetPosition())
 	}
+	if s.LacksContent != nil && s.LacksContent(ctx) { // a file that the caller remembers as loaded may have to be sent again
+		return s.startOver(ctx, roots.GetPosition())
+	}
 
 	changed, isConfirmed := map[string]bool{}, false
 	through := last.at.Revision - 1 // the cursor's own change is read again, to confirm it

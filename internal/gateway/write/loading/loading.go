@@ -63,6 +63,8 @@ type Service struct {
 	Protocol uint32
 	// ReadsFirst, if set, picks the documents for which even a plain put is planned from the store's record.
 	ReadsFirst func(*picketv1.Document) bool
+	// LacksContent, if set, reports whether the index has lost content, of which the version store knows nothing.
+	LacksContent func(context.Context) bool
 }
 
 // records is some documents at one point. One that never existed is nil.
