@@ -140,7 +140,7 @@ func (g *gateway) probe() {
 func (g *gateway) ready() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	req := &http.Request{Method: http.MethodGet, URL: g.url.JoinPath("/readyz"), Header: http.Header{}}
+	req := &http.Request{Method: http.MethodGet, URL: g.url.JoinPath("/readyz"), Header: http.Header{header.FailsOver: {"1"}}}
 	resp, err := g.probes.RoundTrip(req.WithContext(withEndForDials(ctx)))
 	if err != nil {
 		return false

@@ -39,6 +39,7 @@ type gateway struct {
 	review  *review.Service
 	metrics *metrics
 	sources sourceNotes
+	notices notices
 	health  atomic.Pointer[wire.NodeStatus]
 	// reach is what watchShardReach has concluded, or nil until it has looked.
 	reach atomic.Pointer[reachVerdict]
@@ -97,7 +98,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	cfg.Server.Handle(wire.MethodShardReach, transport.Handler(g.tellShardReach(ctx)))
 	cfg.Server.Handle(wire.MethodReloadMirror, transport.Handler(g.reloadMirror(ctx)))
 	if cfg.OnStart != nil {
-		cfg.OnStart(g.isReady)
+		cfg.OnStart(g.isReady, func() { g.giveNotice(ctx) })
 	}
 
 	background, stop := context.WithCancel(context.WithoutCancel(ctx)) // it outlives the last request

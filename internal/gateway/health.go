@@ -94,10 +94,13 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 // isReady says whether a balancer should use the gateway. It asks the trail afresh, so that a gateway that refuses
 // reads for want of it never says yes.
 func (g *gateway) isReady() bool {
-	return g.health.Load().Ready && !g.slowness().stepsAside() && (g.audit == nil || g.audit.Ready() == nil)
+	return g.health.Load().Ready && g.notices.standing.Load() == 0 && !g.slowness().stepsAside() && (g.audit == nil || g.audit.Ready() == nil)
 }
 
-func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {
+func (g *gateway) readyz(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get(header.FailsOver) == "" {
+		g.notices.noteBalancer()
+	}
 	if g.Endpoint != nil {
 		w.Header().Set(header.Embeds, "1")
 	}
@@ -115,6 +118,7 @@ func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {
 type healthChecker struct{ g *gateway }
 
 func (h healthChecker) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	h.g.notices.noteBalancer()
 	if h.g.isReady() {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}

@@ -15,7 +15,7 @@ func TestAHealthCheckSaysWhetherPutsAreEmbedded(t *testing.T) {
 	for _, embedder := range []*endpoint.Client{nil, {}} {
 		g, resp := &gateway{View: &view.View{Config: view.Config{Endpoint: embedder}}}, httptest.NewRecorder()
 		g.health.Store(&wire.NodeStatus{Ready: true})
-		g.readyz(resp, nil)
+		g.readyz(resp, httptest.NewRequestWithContext(t.Context(), "GET", "/readyz", nil))
 		require.Equal(t, embedder != nil, resp.Header().Get("Picket-Embeds") != "")
 	}
 }

@@ -19,6 +19,13 @@ func (g *gateway) reloadMirror(serving context.Context) func(context.Context, *w
 		}
 		if _, err := g.Follower.Mirror(); err != nil && serving.Err() != nil {
 			return &wire.Empty{}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		withdraw := g.giveNotice(ctx)
+		defer withdraw()
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
 		return &wire.Empty{}, g.Follower.Reload(ctx)
 	}

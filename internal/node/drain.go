@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +15,31 @@ import (
 const drainedProblem = "picket gateway remove or picket move has stopped it serving: " +
 	"if that command did not finish, run it again, or restart the node to keep it"
 
+// A stopNotice is what a gateway does before an orderly stop. All of the process runs on meanwhile, since it still answers.
+type stopNotice struct{ action atomic.Pointer[func()] }
+
+func (n *stopNotice) set(action func()) { n.action.Store(&action) }
+
+func (n *stopNotice) give() {
+	if action := n.action.Load(); action != nil {
+		(*action)()
+	}
+}
+
+// delay returns a context that ends once told has ended and notice has been given. Its own stop waits for nothing.
+func (n *stopNotice) delay(told context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(told))
+	go func() {
+		select {
+		case <-told.Done():
+			n.give()
+			stop(context.Cause(told))
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, stop
+}
+
 // runUntilDrained runs a gateway, which the operator may stop as a signal would. It then stays up without serving,
 // so that its audit trail can be read and its supervisor doesn't restart it, until it is retired.
 func (p *process) runUntilDrained(ctx context.Context) error {
@@ -25,6 +51,7 @@ func (p *process) runUntilDrained(ctx context.Context) error {
 			return nil, refusal.New(connect.CodePermissionDenied, refusal.NoRight,
 				"only the operator removes a gateway")
 		}
+		p.notice.give()
 		drain()
 		select {
 		case <-stopped:

@@ -59,6 +59,8 @@ type process struct {
 	// archiver is set on gateways.
 	archiver atomic.Pointer[backup.Agent]
 
+	notice *stopNotice
+
 	diskWatchdog durable.Watchdog
 	diskRefuses  atomic.Bool
 }
@@ -90,7 +92,8 @@ func findSelf(config *cluster.Config, name string) (cluster.Node, error) {
 
 // runAs is Run for as long as the process has one role.
 func runAs(ctx context.Context, dir, data, name string, listen Listen, join []string, wall clock.Clock, log *slog.Logger) error {
-	ctx, stop := context.WithCancelCause(ctx)
+	var notice stopNotice
+	ctx, stop := notice.delay(ctx)
 	defer stop(nil)
 	var dataDir string
 	if data != "" {
@@ -138,7 +141,7 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 		self: self, listen: listen, live: live, settings: config.Settings,
 		keys: keys, server: transport.NewServerWith(keys), dial: keys.Peer,
 		clock: wall, log: log.With("node", self.Name), metrics: prometheus.NewRegistry(),
-		misfitLog: rate.Sometimes{Interval: time.Minute},
+		notice: &notice, misfitLog: rate.Sometimes{Interval: time.Minute},
 	}
 	p.server.Allow, p.server.MayAllowLater = p.allow, p.involvesSpare
 	p.server.OnRefused = func(caller transport.Identity, why error) {
@@ -276,7 +279,8 @@ func (p *process) run(ctx context.Context) error {
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
 			Listen: p.listen.API, Partners: p.partners, RetiredGateways: p.keys.RetiredGateways,
 			ArchiveKnown: instructed, MayAnswer: p.archiver.Load().MayAnswer,
-			OnStart: func(isReady func() bool) { // ctx ends when the gateway is drained, and the process lives on
+			OnStart: func(isReady func() bool, giveNotice func()) { // ctx ends when the gateway is drained, and the process lives on
+				p.notice.set(giveNotice)
 				p.probes.setCheck(func(context.Context) bool { return ctx.Err() == nil && isReady() })
 			},
 		})

@@ -23,3 +23,7 @@ const Avoid = "Picket-Avoid"
 // Stalled is in the answer to a health check while the gateway waits unusually long for a store. A client that has a read
 // there sends it to another gateway too.
 const Stalled = "Picket-Stalled"
+
+// FailsOver marks the health checks of a client that turns to another gateway by itself. Any other is a load balancer's,
+// for which a gateway serves on after it is told to stop.
+const FailsOver = "Picket-Fails-Over"

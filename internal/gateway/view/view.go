@@ -43,8 +43,8 @@ type Config struct {
 	ArchiveKnown <-chan struct{}
 	// MayAnswer, if set, returns an error while that archive may have fenced the cluster.
 	MayAnswer func(context.Context) error
-	// OnStart, if set, is given the check behind /readyz.
-	OnStart func(isReady func() bool)
+	// OnStart, if set, is given the check behind /readyz, and what to call before an orderly stop.
+	OnStart func(isReady func() bool, giveNotice func())
 	// Stores is indexed by token.Store.
 	Stores [2]*store.Client
 	Space  embed.Space

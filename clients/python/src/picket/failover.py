@@ -54,7 +54,9 @@ class Gateway:
     async def _probe(self) -> None:
         ready = False
         with contextlib.suppress(httpx.TransportError):
-            answer = await self.http.get(self.url + "/readyz", timeout=PROBE_TIMEOUT)
+            answer = await self.http.get(
+                self.url + "/readyz", headers={"Picket-Fails-Over": "1"}, timeout=PROBE_TIMEOUT
+            )
             ready, self.embeds, self.heard = answer.is_success, "Picket-Embeds" in answer.headers, monotonic()
             self.stalled = "Picket-Stalled" in answer.headers
         if self.avoided or not ready:
