@@ -59,7 +59,7 @@ func (s Service) describeChanges(ctx context.Context, since string) (*picketv1.D
 	if !ok || last.at.History != fence.History || last.at.Revision > fence.Revision {
 		return s.startOver(ctx, roots.GetPosition())
 	}
-	if s.LacksContent != nil && s.LacksContent(ctx) { // a file that the caller remembers as loaded may have to be sent again
+	if s.lacksContent(ctx) { // a file that the caller remembers as loaded may have to be sent again
 		return s.startOver(ctx, roots.GetPosition())
 	}
 
@@ -111,6 +111,10 @@ func (s Service) describeChanges(ctx context.Context, since string) (*picketv1.D
 		}
 	}
 	return resp, nil
+}
+
+func (s Service) lacksContent(ctx context.Context) bool {
+	return s.LacksContent != nil && s.LacksContent(ctx)
 }
 
 func (s Service) follow(ctx context.Context, after token.Point, buckets keys.Set) (*wire.Batch, error) {
