@@ -25,6 +25,12 @@ func (v vocabulary) sorted() vocabulary {
 	return slices.CompactFunc(v, func(a, b keyword.Word) bool { return a.Compare(&b) == 0 })
 }
 
+// has may miss a word of a group in which others have been erased.
+func (v vocabulary) has(w *keyword.Word) bool {
+	at := sort.Search(len(v), func(i int) bool { return v[i].Compare(w) >= 0 })
+	return at < len(v) && v[at].Compare(w) == 0
+}
+
 // withPrefix returns the words that may begin with a condition's prefix, with those of one term side by side.
 func (x *Index) withPrefix(c *keyword.Condition) vocabulary {
 	return x.wordsOfGroup(keyword.GroupOf(c.Prefix), c.MayBegin)
@@ -102,23 +108,38 @@ func (m *merger) mergeVocabularies(inputs []input) {
 		defer m.file.EndGrown()
 	}
 	var merged, kept, spare vocabulary
+	orphans := make([]vocabulary, len(inputs))
+	unite := func() {
+		merged, spare, kept = appendUnion(spare[:0], merged, kept), merged, kept[:0]
+		m.pace.step(4 * len(merged))
+	}
 	for group := range 256 {
 		merged = merged[:0]
-		for _, in := range inputs {
-			own := in.words.group(uint8(group))
-			kept = kept[:0]
-			for i, w := range own {
-				found := in.moves[w.Row] != 0
-				if !found {
-					w.Row, found = in.findRowWith(&own[i], func(row uint32) bool { return in.moves[row] != 0 })
-				}
-				if found {
-					w.Row = in.moves[w.Row] - 1
+		for i, in := range inputs {
+			orphans[i] = orphans[i][:0]
+			for _, w := range in.words.group(uint8(group)) {
+				if to := in.moves[w.Row]; to == 0 {
+					orphans[i] = append(orphans[i], w)
+				} else {
+					w.Row = to - 1
 					kept = append(kept, w)
 				}
 			}
-			merged, spare = appendUnion(spare[:0], merged, kept), merged
-			m.pace.step(4 * len(merged))
+			unite()
+		}
+		// To find another row is to read its text. Most words need none: a document's new version has brought them.
+		for i, in := range inputs {
+			for j := range orphans[i] {
+				if w := &orphans[i][j]; !merged.has(w) {
+					if row, found := in.findRowWith(w, func(row uint32) bool { return in.moves[row] != 0 }); found {
+						w.Row = in.moves[row] - 1
+						kept = append(kept, *w)
+					}
+				}
+			}
+			if len(kept) > 0 {
+				unite()
+			}
 		}
 		if m.file != nil {
 			m.file.Append(segfile.Bytes(merged))
