@@ -71,7 +71,7 @@ func (c *Client) RecallWitness(
 		}
 		defer file.Close()
 		complain(durable.SyncDir(filepath.Dir(path)))
-		c.witness.keepIn(ctx, file, syncInterval, complain)
+		c.witness.keepIn(ctx, dataFile{file}, syncInterval, complain)
 	}, nil
 }
 
@@ -80,6 +80,11 @@ type witnessFile interface {
 	io.WriterAt
 	Sync() error
 }
+
+// A dataFile doesn't sync its times, which nothing reads. Each write's acknowledgment waits for its sync.
+type dataFile struct{ *os.File }
+
+func (f dataFile) Sync() error { return durable.SyncData(f.File) }
 
 // A keeper says which of a witness's changes are in its file. Its fields need the witness's mu.
 type keeper struct {
