@@ -396,7 +396,7 @@ func peoplesWordLiesOnTop(s *site, c company) {
 	require.NotContains(t, s.served("ana", "17 closed/a.txt")+s.served("ana", "copy.txt"), secret)
 
 	// A file that somebody has put in another folder still follows the server.
-	s.picket("grant", "folder:other", "viewer", "group:sid:S-1-1-0")
+	s.picket("grant", "folder:other", "viewer", connect.Everyone)
 	s.picket("grant", "doc:claims/18/b.txt", "parent", "folder:other")
 	s.admin.SetRules("18/b.txt", c.only("ben"))
 	s.pass()

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"time"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/ingest/importer"
 )
@@ -49,6 +50,9 @@ var ErrLogin = errors.New("the login was refused")
 // Once makes one pass, and then renews the source's lease.
 func Once(ctx context.Context, config Config, source Source) (*Report, error) {
 	began := time.Now()
+	if err := checkUpgraded(ctx, config.Cluster); err != nil {
+		return nil, err
+	}
 	report, err := source.Pass(ctx)
 	if err != nil {
 		return report, err
@@ -57,6 +61,15 @@ func Once(ctx context.Context, config Config, source Source) (*Report, error) {
 		return report, fmt.Errorf("the pass took %v, which is longer than --max-lag, so the source serves nothing yet", took.Round(time.Second))
 	}
 	return report, renew(ctx, config, source.Leased(), began)
+}
+
+// checkUpgraded refuses a cluster whose stores don't yet keep others from opening a connector's rows.
+func checkUpgraded(ctx context.Context, cluster importer.Cluster) error {
+	page, err := Patiently(ctx, cluster.ListPermissions, &picketv1.ListPermissionsRequest{OnlyNotes: true})
+	if err == nil && !page.GetDatesMissingRows() { // both came with wire.RulesProtocol
+		return errors.New("this needs every node to be upgraded: run picket upgrade finalize")
+	}
+	return err
 }
 
 // Run makes passes until the context ends or the login is refused, and tells the outcome of each. A report may be nil.

@@ -6,7 +6,7 @@ import "larkmoor.example/picket/internal/schema/keys"
 // See journal/naming-a-sources-principals.md.
 
 // Everyone holds the enabled accounts of every directory that is fresh, and nobody else.
-const Everyone = "group:sid:S-1-1-0"
+const Everyone = keys.SIDGroupPrefix + "S-1-1-0"
 
 // Principal returns the group that stands for a SID, such as "S-1-5-21-1-2-3-1104". A user's own SID is a group of one.
 // A domain's SID holds the enabled accounts whose groups in that domain are all known.
@@ -20,7 +20,7 @@ func Own(source, name string) string { return Lease(source) + ":" + name }
 
 // DomainMark returns a group that only a directory names, once it has read that domain. A share asks whether the name is
 // known, in order to list the entries that nobody can explain. No access depends on that answer.
-func DomainMark(domainSID string) string { return keys.DomainMark(domainSID) }
+func DomainMark(domainSID string) string { return Principal(domainSID) + ":read" }
 
 // RuleSource is the one source of every share's walls and every directory's memberships. Whoever leaves a group keeps the
 // walls that any other source has set against it. So under two names, a deny would outlast the membership that it came by.

@@ -209,15 +209,6 @@ func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {
 // LeftBy takes the request that lists a kept membership, and returns the source that copies of its walls would be listed under.
 func LeftBy(wish *wire.PermissionPin_Wish) string { return cmp.Or(wish.GetLeftBy(), KeptElsewhere) }
 
-// ConnectGroupPrefix and a connected source's name are the group of its lease, and begin those of its other groups.
-const ConnectGroupPrefix = "group:connect:"
-
-// SIDGroupPrefix and a SID are the group that stands for that account, group or domain.
-const SIDGroupPrefix = "group:sid:"
-
-// DomainMark returns a group that only a directory names, once it has read that domain.
-func DomainMark(domainSID string) string { return SIDGroupPrefix + domainSID + ":read" }
-
 // NotePrefix begins the key of each source's note, which its name ends.
 var NotePrefix = Control.Key("source/")
 

@@ -1,6 +1,7 @@
 package permissions
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -11,44 +12,155 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// keepConnectedWalls leaves a connected source's membership walls-only if anybody else has removed it. Its member is still
-// in that group at the source, whose denies, later ones too, must hold (promise 12). See journal/a-revoked-member-is-still-denied.md.
-func (w *writer) keepConnectedWalls(before, after *slot, source string) {
-	isTakenOut := before.fact.Relation == keys.MemberOf && before.has(keys.ConnectSource) && !after.present
-	if isTakenOut && source != keys.ConnectSource && w.tx.Protocol() >= wire.RulesProtocol {
+// Only a connector opens what a connector says (promise 12). Its rows are known by their names:
+//
+//   - the memberships of its groups (keys.IsConnectorsGroup), which alone make those groups grant;
+//   - the end of each source's lease;
+//   - a share's gates: the requires and blocked on its own files and folders that name its own groups.
+//
+// Anybody may close these further. Every write of a slot passes overrulesConnector, and the rest of this file keeps
+// what would otherwise get round it. See journal/only-a-connector-fills-its-groups.md.
+
+// connectedKey, in the bucket keys.Derived, says that no membership from before that rule grants. The digit is the format's version.
+var connectedKey = keys.Derived.Key("Connected1")
+
+// retiredNote is the note of a source whose gates people may remove.
+const retiredNote = "{}"
+
+func (w *writer) guardsConnectors() bool { return w.tx.Protocol() >= wire.RulesProtocol }
+
+func isConnectorsSource(source string) bool {
+	name, _, _ := strings.Cut(source, ".")
+	return name == keys.ConnectSource
+}
+
+// isConnector is false of a load of files, whatever its source is called.
+func (w *writer) isConnector() bool {
+	return isConnectorsSource(w.req.Source) && w.mayLift && !w.confined && w.req.ExportId == "" && !w.req.Exported
+}
+
+// overrulesConnector reports whether somebody else's change of a slot could serve what the source refuses.
+func (w *writer) overrulesConnector(before, after *slot) bool {
+	f := after.fact
+	if !keys.IsConnectorsGroup(f.Target) || !w.guardsConnectors() || w.isConnector() {
+		return false
+	}
+	isWeaker := after.strength() < before.strength()
+	switch f.Relation {
+	case keys.MemberOf:
+		return after.grants() && !before.grants() && !w.liftsForConnector(before, after)
+	case keys.MemberEnd:
+		return isWeaker && keys.IsLease(string(f.Target)) && !w.liftsForConnector(before, after)
+	default:
+		return isWeaker && w.isGate(f.Name(), f.Relation, string(f.Target))
+	}
+}
+
+// liftsForConnector reports whether a change only applies what a connector has asked for, and a person has held back.
+func (w *writer) liftsForConnector(before, after *slot) bool {
+	return w.req.Lift && after.present && slices.ContainsFunc(before.pin.GetWishes(), func(wish *wire.PermissionPin_Wish) bool {
+		return isConnectorsSource(wish.Source) && wish.Present && after.strength() >= strength(true, wish.Target)
+	})
+}
+
+func errConnectors(f keys.Fact) error {
+	remedy := "change the rules at the share, or retire the source first"
+	if f.Relation == keys.MemberOf || f.Relation == keys.MemberEnd {
+		remedy = "change the directory or the share, or undo a revocation with picket lift"
+	}
+	r := f.Relationship()
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "only picket connect may open %q; %s", r.Object+" "+r.Relation+" "+r.Subject, remedy)
+}
+
+// shareOf returns the source that a file or folder belongs to, if that is connected.
+func shareOf(object string) string {
+	_, id, _ := strings.Cut(object, ":")
+	root, _, _ := strings.Cut(id, "/")
+	return root
+}
+
+func (w *writer) isGate(object string, relation keys.Relation, group string) bool {
+	share := shareOf(object)
+	if relation != keys.Requires && relation != keys.Blocked || !keys.IsGateGroup(share, group) || !w.guardsConnectors() {
+		return false
+	}
+	note, _ := w.get(slices.Concat(keys.NotePrefix, []byte(keys.ConnectSource+"."+share)))
+	return string(note) != retiredNote
+}
+
+// spareConnected returns what an edit may make of a slot. An export repeats what a connector has written in another cluster,
+// so its load doesn't fail: a new member brings its group's walls alone, and no gate or lease is opened.
+//
+// A connector's membership that anybody else ends stays walls-only. The source still has the member in the group, and
+// goes on refusing them what it denies that group. See journal/a-revoked-member-is-still-denied.md.
+func (w *writer) spareConnected(before, after *slot, e edit) *slot {
+	isMembership := before.fact.Relation == keys.MemberOf
+	switch {
+	case isMembership && before.has(keys.ConnectSource) && !after.present && e.source != keys.ConnectSource && w.guardsConnectors():
 		after.put(nil, keys.ConnectSource)
 		after.wallsOnly = true
+	case !w.req.Exported || !w.overrulesConnector(before, after):
+	case isMembership && !before.present:
+		after.wallsOnly, after.pin = true, before.clone().pin
+	default:
+		return before.clone()
+	}
+	return after
+}
+
+// keepGates gives a share's file or folder the gates of the folders that somebody has taken it out of, whatever their scopes.
+// It gets all of them, since a folder that is not the share's may leave in turn. The share's own import places by path.
+func (w *writer) keepGates(object string, from, to *folder, source string) {
+	share := shareOf(object)
+	isOwnImport := (source == share || source == keys.FolderSource) && !w.req.Lift
+	if from == nil || from == to || isOwnImport || !w.guardsConnectors() || !w.known(keys.ConnectGroupPrefix+share) {
+		return
+	}
+	for left := range w.tree.chain(from) {
+		for _, relation := range []keys.Relation{keys.Requires, keys.Blocked} {
+			for _, group := range w.targets(left.name, relation) {
+				if w.isGate(object, relation, group) {
+					w.putGate(w.load(keys.FactKey(object, relation, group)))
+				}
+			}
+		}
 	}
 }
 
-// checkConnectedMember refuses anybody else's new member in a connector's group, who would be served what the source
-// refuses (promise 12). An export repeats what a connector wrote elsewhere. See journal/only-a-connector-fills-its-groups.md.
-func (w *writer) checkConnectedMember(before, after *slot, e edit) error {
-	isPutIn := after.fact.Relation == keys.MemberOf && after.grants() && !before.grants()
-	if !isPutIn || e.exported || w.tx.Protocol() < wire.RulesProtocol {
-		return nil
+// putGate reports whether the gate is new. The share takes it down if it has no use for it.
+func (w *writer) putGate(before *slot) bool {
+	if before.present {
+		return false
 	}
-	group := string(after.fact.Target)
-	if name, _, _ := strings.Cut(e.source, "."); name == keys.ConnectSource || !w.isConnectorsGroup(group) {
-		return nil
-	}
-	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "only picket connect may put anybody in %q; "+
-		"add %q at the directory or the share, or undo a revocation with picket lift", group, after.fact.Name())
+	after := before.clone()
+	after.put(nil, keys.ConnectSource)
+	w.store(before, after)
+	w.tx.Closes(after.key)
+	return true
 }
 
-// isConnectorsGroup leaves people the groups that they have named by SIDs, unless a connector has read that domain or uses that SID.
-func (w *writer) isConnectorsGroup(group string) bool {
-	sid, isSID := strings.CutPrefix(group, keys.SIDGroupPrefix)
-	if !isSID {
-		return isConnectorsName(group)
+// disarmOlderMembers comes before a connector's first write to a store. Under an earlier protocol anybody could fill
+// its groups, and a backup may bring those rows. They become walls-only, with no pin.
+func (w *writer) disarmOlderMembers() {
+	if !w.isConnector() || !w.guardsConnectors() || w.has(connectedKey) {
+		return
 	}
-	domain := sid[:max(0, strings.LastIndexByte(sid, '-'))]
-	return w.known(keys.DomainMark(domain)) || w.known(keys.DomainMark(sid)) || slices.ContainsFunc(w.targets(group, keys.MemberOf), isConnectorsName)
-}
-
-// isConnectorsName leaves out a file server's own groups, which people fill, and a directory's records of names, which grant nothing.
-func isConnectorsName(group string) bool {
-	rest, isConnected := strings.CutPrefix(group, keys.ConnectGroupPrefix)
-	_, own, _ := strings.Cut(rest, ":")
-	return isConnected && !strings.HasPrefix(own, "local:") && !strings.HasPrefix(own, "user:")
+	var found [][]byte
+	w.scan(keys.Principals.Key(""), func(key, value []byte) {
+		if !bytes.Contains(key, []byte(keys.ConnectorsPrefix)) {
+			return
+		}
+		f := w.parse(key, value)
+		if f.Relation == keys.MemberOf && keys.IsConnectorsGroup(f.Target) && !slices.ContainsFunc(strings.Split(f.Sources(), ","), isConnectorsSource) {
+			found = append(found, slices.Clone(key))
+		}
+	})
+	for _, key := range found {
+		if before := w.load(key); before.grants() {
+			after := before.clone()
+			after.wallsOnly = true
+			w.store(before, after)
+		}
+	}
+	w.set(connectedKey, nil)
 }

@@ -62,7 +62,7 @@
 // What leaves a group or folder keeps the walls and level that it had there, as facts with the source "kept",
 // unless a person with the scope lift takes it out. A member that rejoins loses the walls that it kept.
 // A user who would keep many keeps a walls-only membership instead (keep_membership.go).
-// A connected source's membership stays walls-only until that source ends it (connected.go).
+// Only a connector opens its own rows, and its membership stays walls-only until it ends that (connected.go).
 // A temporary wall, which a large load puts up while it writes, has no pin: its source takes it down.
 // One that was abandoned is listed, and one that was kept is an ordinary wall.
 //

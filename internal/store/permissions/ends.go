@@ -56,6 +56,9 @@ func (w *writer) dropEndByHand(end *picketv1.Relationship) {
 	if before := w.load(key); before.present && len(before.others(keys.ByHand)) == 0 {
 		after := before.clone()
 		after.lowerOwn(edit{source: keys.ByHand})
+		if w.overrulesConnector(before, after) {
+			return
+		}
 		w.store(before, after)
 		w.tx.Opens(key, end.Object)
 		if w.req.CheckEffect {

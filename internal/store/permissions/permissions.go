@@ -164,6 +164,7 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	if w.departures = newDepartureWriter(w); w.departures != nil {
 		w.departures.begin()
 	}
+	w.disarmOlderMembers()
 	w.prefetch(w.req.Changes)
 	for _, change := range w.req.Changes {
 		if c := change.GetCopyRestrictions(); c.GetProvisional() {
@@ -251,7 +252,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		w.fail(errNoRight(before.describe()))
 		return false
 	}
-	w.keepConnectedWalls(before, after, source)
+	after = w.spareConnected(before, after, e)
 	if !after.sameFact(before) && w.isBlockedByOthers(after, e) {
 		after, deferred = before.clone(), true
 		after.deferEdit(e, pinned)
@@ -260,7 +261,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		w.fail(errOvertaken(w.req.Source))
 		return false
 	}
-	if err := cmp.Or(w.checkLiftsOwn(before, after), w.checkConnectedMember(before, after, e)); err != nil {
+	if err := w.checkLiftsOwn(before, after); err != nil {
 		w.fail(err)
 		return false
 	}

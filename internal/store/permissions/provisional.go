@@ -48,7 +48,7 @@ func (v values) digest() uint64 { return keys.HashBytes(v.fact)*31 + keys.HashBy
 
 // storeProvisional is store for a slot that has, or had, provisional restrictions.
 func (w *writer) storeProvisional(before, after *slot) (differs bool) {
-	differs = w.store(before.shown(), after.shown())
+	differs = w.storeUnchecked(before.shown(), after.shown())
 	key := keys.ProvisionalFactKey(after.key)
 	defer w.indexSuspected(before, after)
 	if len(after.provisional) == 0 {
@@ -130,6 +130,9 @@ func InEffect(key []byte, record *wire.ProvisionalFact) (provisional.Restriction
 // restrict lays a restriction over a slot, and reports whether that closes it further.
 func (w *writer) restrict(key []byte, r *wire.Restriction) (changed bool) {
 	before := w.load(key)
+	if w.isGate(before.fact.Name(), before.fact.Relation, string(before.fact.Target)) { // a share would rely on it, and a release end it
+		return w.putGate(before)
+	}
 	after := before.clone()
 	after.provisional = before.provisional.Add(r, w.now)
 	w.noteFormer(before, after)

@@ -112,6 +112,14 @@ func (s *slot) describe() string {
 
 // store writes what differs between two states of a slot, and reports whether anything does.
 func (w *writer) store(before, after *slot) (differs bool) {
+	if w.overrulesConnector(before, after) {
+		w.fail(errConnectors(after.fact))
+	}
+	return w.storeUnchecked(before, after)
+}
+
+// storeUnchecked also takes what readers get of a slot with provisional restrictions.
+func (w *writer) storeUnchecked(before, after *slot) (differs bool) {
 	delete(w.walls.others, string(after.fact.Target))
 	after.takeKeptLevels(before)
 	w.listIfOnlyKept(before, after)

@@ -283,7 +283,7 @@ func (p *pass) open(ctx context.Context) error {
 		return err
 	}
 	if top := p.folderObject("."); !slices.Contains(p.view.access[top].GetViewers(), connect.Lease(p.Name)) {
-		return p.write(ctx, connect.RuleSource, []*picketv1.PermissionChange{add(top, "viewer", connect.Lease(p.Name))})
+		return p.write(ctx, []*picketv1.PermissionChange{add(top, "viewer", connect.Lease(p.Name))})
 	}
 	return nil
 }

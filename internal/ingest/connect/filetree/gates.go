@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A source has one viewer, at its top, and says all else with restrictions. So nobody's grant can open a file further than
@@ -45,7 +46,7 @@ func newGate(source, relation string, groups []string) Gate {
 func leaseGate(source string) Gate { return Gate{relation: requires, group: connect.Lease(source)} }
 
 func (g Gate) isOf(source string) bool {
-	return g.is(leaseGate(source)) || strings.HasPrefix(g.group, connect.Own(source, anyOf))
+	return keys.IsGateGroup(source, g.group)
 }
 
 func (g Gate) is(other Gate) bool { return g.relation == other.relation && g.group == other.group }

@@ -83,7 +83,7 @@ func (p *pass) reclaim(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
-		err = p.write(ctx, "", changes)
+		err = p.write(ctx, changes)
 	}
 	if err == nil {
 		const restFactor = 20

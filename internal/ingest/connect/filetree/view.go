@@ -13,6 +13,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
@@ -166,8 +167,9 @@ func add(object, relation, subject string) *picketv1.PermissionChange {
 	}}
 }
 
+// remove takes a gate down as a person would, since the copies of a moved file's gates count as a person's.
 func remove(object, relation, subject string) *picketv1.PermissionChange {
-	return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Remove{
+	return &picketv1.PermissionChange{Source: keys.ByHand, Change: &picketv1.PermissionChange_Remove{
 		Remove: &picketv1.Relationship{Object: object, Relation: relation, Subject: subject},
 	}}
 }
@@ -185,7 +187,7 @@ func (s *Source) raise(ctx context.Context, rows []row) error {
 		}
 		changes, isFilled[r.gate.group] = append(changes, add(r.object, r.gate.relation, r.gate.group)), true
 	}
-	if err := s.write(ctx, connect.RuleSource, changes); err != nil {
+	if err := s.write(ctx, changes); err != nil {
 		return err
 	}
 	for _, r := range rows {
@@ -194,20 +196,20 @@ func (s *Source) raise(ctx context.Context, rows []row) error {
 	return nil
 }
 
-// lower takes gates down as a person does, since the copies of a moved file's gates count as a person's.
+// lower takes gates down.
 func (s *Source) lower(ctx context.Context, rows []row) error {
 	changes := make([]*picketv1.PermissionChange, len(rows))
 	for i, r := range rows {
 		changes[i] = remove(r.object, r.gate.relation, r.gate.group)
 		s.view.strike(r)
 	}
-	return s.write(ctx, "", changes)
+	return s.write(ctx, changes)
 }
 
-func (s *Source) write(ctx context.Context, source string, changes []*picketv1.PermissionChange) error {
+func (s *Source) write(ctx context.Context, changes []*picketv1.PermissionChange) error {
 	for some := range slices.Chunk(changes, validate.MaxItems) {
 		resp, err := connect.Patiently(ctx, s.Cluster.WritePermissions,
-			&picketv1.WritePermissionsRequest{Changes: some, RequestId: rand.Text(), AllowUnknown: true, Source: source})
+			&picketv1.WritePermissionsRequest{Changes: some, RequestId: rand.Text(), AllowUnknown: true, Source: connect.RuleSource})
 		if err != nil {
 			return err
 		}
@@ -241,7 +243,6 @@ func (s *Source) reclaims(ctx context.Context) (changes []*picketv1.PermissionCh
 			_, id, _ := strings.Cut(r.GetObject(), ":")
 			isOwn := r.GetRelation() == blocked && strings.HasPrefix(id+"/", s.Name+"/") && Gate{group: r.GetSubject()}.isOf(s.Name)
 			if isOwn && page.GetSources()[i] != connect.RuleSource {
-				change.Source = connect.RuleSource
 				changes = append(changes, remove(r.GetObject(), blocked, r.GetSubject()), change) // no request parts a pair, as its size is even
 			}
 		}

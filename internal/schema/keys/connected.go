@@ -1,0 +1,38 @@
+package keys
+
+import (
+	"bytes"
+	"strings"
+)
+
+// The names of picket connect's groups. The permission store tells a connector's rows by them.
+const (
+	// ConnectorsPrefix begins all of them.
+	ConnectorsPrefix = "group:connect"
+	// ConnectGroupPrefix and a connected source's name are the group of its lease, and begin those of its other groups.
+	ConnectGroupPrefix = ConnectorsPrefix + ":"
+	// SIDGroupPrefix and a SID are the group that stands for that account, group or domain.
+	SIDGroupPrefix = ConnectorsPrefix + "-sid:"
+)
+
+// IsConnectorsGroup leaves out a file server's own groups, which people fill, and a directory's records of names, which grant nothing.
+func IsConnectorsGroup(group []byte) bool {
+	rest, isOwn := bytes.CutPrefix(group, []byte(ConnectGroupPrefix))
+	if !isOwn {
+		return bytes.HasPrefix(group, []byte(SIDGroupPrefix))
+	}
+	_, own, _ := bytes.Cut(rest, []byte(":"))
+	return !bytes.HasPrefix(own, []byte("local:")) && !bytes.HasPrefix(own, []byte("user:"))
+}
+
+// IsLease reports whether a group is some source's lease.
+func IsLease(group string) bool {
+	source, isOwn := strings.CutPrefix(group, ConnectGroupPrefix)
+	return isOwn && !strings.Contains(source, ":")
+}
+
+// IsGateGroup reports whether a share says its rules with a group: its lease, or one that holds some of a descriptor's SIDs.
+func IsGateGroup(share, group string) bool {
+	rest, isOwn := strings.CutPrefix(group, ConnectGroupPrefix+share)
+	return isOwn && (rest == "" || strings.HasPrefix(rest, ":any:"))
+}
