@@ -9,7 +9,9 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -43,6 +45,8 @@ var stories = []struct {
 	{"ADenyDoesNotWaitForAListing", aDenyDoesNotWaitForAListing},
 	{"OddRulesOpenNoMoreThanTheServer", oddRulesOpenNoMoreThanTheServer},
 	{"APurgeReachesTheCopy", aPurgeReachesTheCopy},
+	{"OnlyTheConnectorOpensItsRules", onlyTheConnectorOpensItsRules},
+	{"AnExportServesNothingUntilItIsConnected", anExportServesNothingUntilItIsConnected},
 }
 
 const (
@@ -119,15 +123,9 @@ func lagCloses(s *site, _ company) {
 	s.write("a.txt", letter, everyoneReads)
 	s.pass()
 	require.Equal(s.t, letter, s.served("ana", "a.txt"))
-	for lag := 2 * time.Second; ; lag *= 2 { // a pass that takes longer than its lag leaves the lease as it was
-		_, err := s.tryPass("--max-lag", lag.String())
-		if err == nil {
-			break
-		}
-		require.ErrorContains(s.t, err, "longer than --max-lag")
-	}
 	s.picket("grant", "doc:claims/a.txt", "viewer", "user:ana")
-	rig.Eventually(s.t, "the source closes", func() bool { return s.served("ana", "a.txt") == "" })
+	sambatest.OutwaitLease(s.t, s.client, "claims", s.tryPass)
+	require.Empty(s.t, s.served("ana", "a.txt"))
 	s.pass()
 	require.Equal(s.t, letter, s.served("ben", "a.txt"))
 }
@@ -546,4 +544,62 @@ func oddRulesOpenNoMoreThanTheServer(s *site, c company) {
 			assert.False(t, !isServed && err == nil && !isListed(report, name), "%s is kept from %s, unlisted", user, rules)
 		}
 	}
+}
+
+func onlyTheConnectorOpensItsRules(s *site, c company) {
+	t := s.t
+	s.write("17/a.txt", secret, c.only("ben"))
+	s.write("b.txt", letter, everyoneReads)
+	s.pass()
+	gate := regexp.MustCompile(`(?m)^folder:claims/17,requires,([^,\n]+)`).FindStringSubmatch(s.picket("export"))[1]
+	_, err := rig.Run(t, "revoke", "--dir", s.cluster.Dir, "folder:claims/17", "requires", gate)
+	require.ErrorContains(t, err, "only picket connect")
+	s.picket("grant", "doc:claims/17/a.txt", "parent", "folder:claims")
+	require.Empty(t, s.served("ana", "17/a.txt"))
+	require.Equal(t, secret, s.served("ben", "17/a.txt"))
+
+	s.admin.SetRules("17/a.txt", everyoneReads)
+	s.pass()
+	require.Equal(t, secret, s.served("ana", "17/a.txt"))
+
+	// The share is retired, and its files get a person's rules.
+	s.picket("revoke", connect.Lease("claims"), "member", connect.Everyone)
+	require.Empty(t, s.served("ana", "b.txt"))
+	_, err = s.client.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Source: connect.NotePrefix + "claims", SourceNote: []byte("{}")})
+	require.NoError(t, err)
+	s.picket("revoke", "folder:claims", "requires", connect.Lease("claims"))
+	s.picket("grant", "doc:claims/b.txt", "viewer", "user:ana")
+	require.Equal(t, letter, s.served("ana", "b.txt"))
+}
+
+// Ana leaves a group after the export, and ben joins it.
+func anExportServesNothingUntilItIsConnected(s *site, c company) {
+	t, file := s.t, filepath.Join(s.t.TempDir(), "permissions.csv")
+	s.domain.SetMember("legal", "ana", true)
+	s.readDirectory()
+	s.write("a.txt", secret, c.only("legal"))
+	s.write("b.txt", letter, "D:P(D;;FA;;;"+c.sids["legal"]+")(A;;FR;;;WD)")
+	s.pass()
+	require.NoError(t, os.WriteFile(file, []byte(s.picket("export")), 0o600))
+	s.picket("import", file)
+	require.Equal(t, secret, s.served("ana", "a.txt"), "its own export takes nothing from a cluster")
+	s.domain.SetMember("legal", "ana", false)
+	s.domain.SetMember("legal", "ben", true)
+	defer s.domain.SetMember("legal", "ben", false)
+
+	s.use(rig.Start(t, smallest))
+	s.state = t.TempDir()
+	out, err := exec.CommandContext(t.Context(), rig.Binary(t), "import", "--dir", s.cluster.Dir, file).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	require.Contains(t, string(out), "only picket connect")
+	s.pass()
+	require.Empty(t, s.served("ana", "a.txt")+s.served("ben", "b.txt"))
+	s.readDirectory()
+	for range 2 {
+		got := []string{s.served("ana", "a.txt"), s.served("ben", "a.txt"), s.served("ana", "b.txt"), s.served("ben", "b.txt")}
+		require.Equal(t, []string{"", secret, letter, ""}, got)
+		s.pass()
+	}
+	s.picket("import", file)
+	require.Empty(t, s.served("ana", "a.txt"))
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cloudsoda/sddl"
 	"github.com/go-ldap/ldap/v3"
@@ -108,15 +107,10 @@ func runStories(s *site, d *sambatest.Domain) {
 
 	// A source that lags closes, and status says so.
 	require.Regexp(t, `staff +ldaps +\S+ +24h0m0s`, s.picket("status", "--wait", "30s"))
-	for lag := 2 * time.Second; ; lag *= 2 { // a pass that takes longer than its lag leaves the lease as it was
-		_, err := s.tryPass("--max-lag", lag.String())
-		if err == nil {
-			break
-		}
-		require.ErrorContains(t, err, "longer than --max-lag")
-	}
-	rig.Eventually(t, "the source has closed", func() bool {
-		return !s.reads("tom", "ours") && strings.Contains(s.picket("status", "--wait", "30s"), "the source staff has not been read whole")
+	sambatest.OutwaitLease(t, s.client, "staff", s.tryPass)
+	require.False(t, s.reads("tom", "ours"))
+	rig.Eventually(t, "status says so", func() bool {
+		return strings.Contains(s.picket("status", "--wait", "30s"), "the source staff has not been read whole")
 	})
 	s.pass()
 	require.True(t, s.reads("tom", "ours"))

@@ -12,6 +12,19 @@ const Everyone = keys.SIDGroupPrefix + "S-1-1-0"
 // A domain's SID holds the enabled accounts whose groups in that domain are all known.
 func Principal(sid string) string { return keys.SIDGroupPrefix + sid }
 
+// Abroad returns the group that holds a SID at the servers of other domains. A domain-local group has none, since
+// it is in no login there (MS-KILE 3.3.5.7.3). Nor has any SID of a domain that no other trusts.
+func Abroad(sid string) string { return Principal("abroad:" + sid) }
+
+// Trusted returns the enabled accounts of the other domains that may log in to every server of a domain.
+func Trusted(domainSID string) string { return Principal("trusted:" + domainSID) }
+
+// History returns those of a domain who have an earlier SID in their history. A trust may filter it (MS-PAC 4.1.2.2),
+// so that grants only at the same domain's servers. It brings the earlier SID's denies everywhere.
+func History(domainSID, earlier string) string {
+	return Principal("history:" + domainSID + ":" + earlier)
+}
+
 // Lease returns the group whose one membership ends when the source has not been read for its MaxLag.
 func Lease(source string) string { return keys.ConnectGroupPrefix + source }
 

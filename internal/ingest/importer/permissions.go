@@ -32,7 +32,7 @@ func (l *loader) planRows(
 	if err != nil {
 		return plan, err
 	}
-	l.report.Warnings = append(l.report.Warnings, warnings...)
+	l.report.Warnings = slices.Concat(l.report.Warnings, warnings, warnOfConnectors(wanted))
 	if wanted.AsksNothing() {
 		return plan, nil
 	}

@@ -172,7 +172,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err := s.applyPlanned(ctx, "permissions", plan.Steps()); err != nil {
 		return nil, err
 	}
-	report := &SyncReport{Changed: s.changed - s.removed, Removed: s.removed, Shared: diff.Shared, Warnings: warnings}
+	report := &SyncReport{Changed: s.changed - s.removed, Removed: s.removed, Shared: diff.Shared, Warnings: append(warnings, warnOfConnectors(files)...)}
 	if report.Held, err = s.listHeld(ctx, HeldFilter{Sources: []string{s.sourceName()}}); err != nil {
 		return nil, err
 	}

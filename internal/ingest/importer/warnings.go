@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // warn names some files, if there are any.
@@ -48,4 +50,15 @@ func (e *UnreadError) Error() string {
 	return "the stored text of these documents can't be read, and some of it may have gone to other files: " +
 		some(e.Documents, len(e.Documents)) + ".\nNo document was loaded or withdrawn, and nothing was granted. " +
 		"Import again once their shards are up (see picket status). If their text is lost for good, retract them first"
+}
+
+// warnOfConnectors says what the permission store makes of an export's rows that picket connect wrote.
+func warnOfConnectors(files *rules.Set) []string {
+	for r := range files.All() {
+		if r.Relation == rules.Member && keys.IsConnectorsGroup([]byte(r.Object)) {
+			return []string{"only picket connect may fill its groups or open its rules, so these files' members of such groups bring walls, " +
+				"and no grants; start each connector anew on this cluster"}
+		}
+	}
+	return nil
 }

@@ -72,7 +72,7 @@ func errConnectors(f keys.Fact) error {
 	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "only picket connect may open %q; %s", r.Object+" "+r.Relation+" "+r.Subject, remedy)
 }
 
-// shareOf returns the source that a file or folder belongs to, if that is connected.
+// shareOf returns the name that a file's or folder's share has, if it is in one.
 func shareOf(object string) string {
 	_, id, _ := strings.Cut(object, ":")
 	root, _, _ := strings.Cut(id, "/")

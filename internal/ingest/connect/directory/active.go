@@ -21,6 +21,10 @@ const (
 	accountDisabled = 0x2
 	normalAccount   = 0x200
 	securityEnabled = 0x80000000
+	domainLocal     = 0x4
+
+	// These are a trust's directions, and its attribute for selective authentication (MS-ADTS 6.1.6.7).
+	inbound, outbound, crossOrganization = 0x1, 0x2, 0x10
 )
 
 var activeControls = []ldap.Control{
@@ -41,6 +45,8 @@ type domain struct {
 	used map[string]bool
 	// primary has the accounts' primary groups. Samba puts one in its holder's token even if it is a distribution list.
 	primary map[string]bool
+	// isTrusted says that another domain's servers may admit this one's accounts.
+	isTrusted bool
 }
 
 // readActive reads the whole domain, whatever the base: a group anywhere in it may be denied a file.
@@ -58,7 +64,8 @@ func (s *session) readActive(r *reading, top string) error {
 		return fmt.Errorf("%s may not read the SID of %s", s.User, top)
 	}
 	userAttribute := cmp.Or(s.userAttribute, "sAMAccountName")
-	entries, err := s.entries(top, "(|(objectClass=user)(objectClass=group))",
+	entries, err := s.entries(top, "(|(objectClass=user)(objectClass=group)(objectClass=trustedDomain))",
+		"trustDirection", "trustAttributes", "securityIdentifier",
 		"objectSid", "sIDHistory", "member", "memberOf", "groupType", "userAccountControl", "accountExpires", "primaryGroupID", userAttribute)
 	if err != nil {
 		return err
@@ -67,9 +74,14 @@ func (s *session) readActive(r *reading, top string) error {
 	if err != nil {
 		return err
 	}
-	d := domain{s, r, map[string]bool{}, map[string]bool{}}
+	return s.joinDomain(r, entries, baseDN, userAttribute)
+}
+
+func (s *session) joinDomain(r *reading, entries []*ldap.Entry, base *ldap.DN, userAttribute string) error {
+	d := domain{session: s, reading: r, used: map[string]bool{}, primary: map[string]bool{}}
 	for _, e := range entries {
-		d.add(e, baseDN, userAttribute)
+		d.add(e, base, userAttribute)
+		d.addTrust(e)
 	}
 	for _, e := range entries {
 		if err := d.join(e); err != nil {
@@ -79,14 +91,31 @@ func (s *session) readActive(r *reading, top string) error {
 	return nil
 }
 
-func (d domain) has(sid string) bool { return strings.HasPrefix(sid, d.domain+"-") }
+const doubtTrust = "a share admits another domain's accounts only by its own domain's direct trust, without selective authentication, " +
+	"and not by their domain-local groups or SID history"
+
+func (d *domain) addTrust(e *ldap.Entry) {
+	direction, isTrust := number(e, "trustDirection")
+	if !isTrust {
+		return
+	}
+	d.doubt(doubtTrust, plainDN(e.DN))
+	d.isTrusted = d.isTrusted || direction&inbound != 0
+	attributes, areShown := number(e, "trustAttributes")
+	other := sidText(e.GetEqualFoldAttributeValue("securityIdentifier"))
+	if direction&outbound != 0 && areShown && attributes&crossOrganization == 0 && other != "" {
+		d.link(connect.Trusted(d.domain), connect.Principal(other), false)
+	}
+}
+
+func (d *domain) has(sid string) bool { return strings.HasPrefix(sid, d.domain+"-") }
 
 func number(e *ldap.Entry, attribute string) (int64, bool) {
 	n, err := strconv.ParseInt(e.GetEqualFoldAttributeValue(attribute), 10, 64)
 	return n, err == nil
 }
 
-func (d domain) add(e *ldap.Entry, base *ldap.DN, userAttribute string) {
+func (d *domain) add(e *ldap.Entry, base *ldap.DN, userAttribute string) {
 	sid, dn := sidText(e.GetEqualFoldAttributeValue("objectSid")), plainDN(e.DN)
 	if !d.has(sid) { // a built-in group is the controller's own, and in no token at a file server
 		return
@@ -121,16 +150,20 @@ func expiry(ticks int64) time.Time {
 }
 
 // join reads an entry's memberships from both ends, since the connector's account may be unable to see a group or its members.
-func (d domain) join(e *ldap.Entry) error {
+func (d *domain) join(e *ldap.Entry) error {
 	sid, dn := sidText(e.GetEqualFoldAttributeValue("objectSid")), plainDN(e.DN)
 	if !d.used[sid] && !d.primary[sid] {
 		return nil
 	}
 	own := connect.Principal(sid)
+	if kind, _ := number(e, "groupType"); d.isTrusted && kind&domainLocal == 0 {
+		d.link(connect.Abroad(sid), own, false)
+	}
 	for _, earlier := range e.GetEqualFoldAttributeValues("sIDHistory") {
 		if earlier := sidText(earlier); strings.HasPrefix(earlier, "S-1-5-21-") && strings.Count(earlier, "-") == 7 {
 			via := connect.Own(d.Name, "history:"+earlier) // tells the row from those of that SID's own domain
-			d.link(connect.Principal(earlier), via, false)
+			d.link(connect.Principal(earlier), via, true)  // nor does it bring the grants of that SID's groups
+			d.link(connect.History(d.domain, earlier), via, false)
 			d.link(via, own, false)
 		}
 	}
@@ -163,7 +196,7 @@ func (d domain) join(e *ldap.Entry) error {
 	return d.joinMembers(e, own)
 }
 
-func (d domain) joinMembers(e *ldap.Entry, own string) error {
+func (d *domain) joinMembers(e *ldap.Entry, own string) error {
 	members, err := d.values(e, "member")
 	for _, member := range members {
 		member := sidIn(member)

@@ -194,3 +194,14 @@ func TestOnlyAConnectorPostponesItsLease(t *testing.T) {
 	lift(held.GetHeld()[0].GetChange())
 	require.Equal(t, []string{"ana"}, s.readers())
 }
+
+// The share finds the gate there, and so doesn't put it up when the file's own rules come to need it.
+func TestASuspectedMovesGateOutlastsItsQuestion(t *testing.T) {
+	s := newSite(t).addShare()
+	s.write(connect.RuleSource, rule("doc:files/old", "requires", connect.Own("files", "any:nobody")))
+	copied := &picketv1.CopyRestrictions{From: "doc:files/old", To: "doc:files/a", Provisional: true}
+	s.write("files", &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: copied}})
+	require.Empty(t, s.readers())
+	require.ErrorContains(t, s.try(from(""), revocation("doc:files/a", "requires", connect.Own("files", "any:nobody"))), "only picket connect")
+	require.Empty(t, s.readers())
+}

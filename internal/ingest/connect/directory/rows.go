@@ -153,7 +153,9 @@ func (w *wanted) owns(r row) bool {
 	case strings.HasPrefix(r.member, ownPrefix):
 		return strings.HasPrefix(r.member, own) || r.member == connect.Lease(w.source)
 	}
-	return w.read.domain != "" && (r.group == w.accounts || strings.HasPrefix(r.group, w.accounts+"-"))
+	domain := w.read.domain
+	return domain != "" && (r.group == w.accounts || r.group == connect.Trusted(domain) ||
+		strings.HasPrefix(r.group, w.accounts+"-") || strings.HasPrefix(r.group, connect.Abroad(domain+"-")))
 }
 
 func (w *wanted) describe(report *connect.Report) {

@@ -84,18 +84,14 @@ func TestWhatADomainHidesClosesMore(t *testing.T) {
 		ldap.NewEntry("CN=all,DC=test", map[string][]string{"objectSid": {raw(3)}, "groupType": {"-2147483644"}, "member": {at("S-1-5-11"), "<GUID=2>;CN=contact"}}),
 		ldap.NewEntry("CN=mixed,DC=test", map[string][]string{"objectSid": {raw(4)}, "groupType": {"-2147483644"}, "member": {at("S-1-5-21-7-8-9-1")}}),
 	}
-	d := domain{sessionOf(nil), &reading{domain: testDomain}, map[string]bool{}, map[string]bool{}}
+	d := &reading{domain: testDomain}
 	base, _ := ldap.ParseDN("dc=TEST")
-	for _, e := range entries {
-		d.add(e, base, "name")
-	}
-	for _, e := range entries {
-		require.NoError(t, d.join(e))
-	}
+	require.NoError(t, sessionOf(nil).joinDomain(d, entries, base, "name"))
 	require.Equal(t, []account{{sid("1"), "CN=ana,DC=test", "ana", false, time.Unix(1, 0)}}, d.accounts)
 	via, everybody := connect.Own("", "history:"+testDomain+"-8"), connect.Principal(testDomain)
 	require.ElementsMatch(t, []link{
-		{row{sid("8"), via}, false},
+		{row{sid("8"), via}, true},
+		{row{connect.History(testDomain, testDomain+"-8"), via}, false},
 		{row{via, sid("1")}, false},
 		{row{sid("9"), sid("1")}, true},
 		{row{sid("3"), sid("1")}, false},

@@ -11,6 +11,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // stored is what the cluster has of one directory.
@@ -74,12 +75,13 @@ func (l listing) addPage(w *wanted, page *picketv1.ListPermissionsResponse) {
 	for i, change := range page.GetPermissions() {
 		r, isMembership := rowOf(change.GetAdd())
 		rec, isRecord := parseRecord(w.source, r)
+		sources, _ := keys.SplitRelays(page.GetSources()[i])
 		switch {
 		case isMembership && isRecord:
 			l.records[rec] = true
 		case change.GetAdd().GetRelation() == "member" && w.owns(r): // whoever has it: only the directory says who is in its groups
 			l.rows[r] = full
-		case !isMembership || !strings.Contains(","+page.GetSources()[i]+",", ","+connect.RuleSource+","):
+		case !isMembership || !strings.Contains(","+sources+",", ","+connect.RuleSource+","):
 			l.people.addFact(change)
 		case w.owns(r):
 			l.rows[r] = wallsOnly

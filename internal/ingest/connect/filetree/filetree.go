@@ -48,6 +48,8 @@ type Source struct {
 	token   string
 	// reclaimAt is when an import next looks for walls to reclaim, even if nothing has moved.
 	reclaimAt time.Time
+	// hasRefilled is set by refill.
+	hasRefilled bool
 }
 
 var (
@@ -280,6 +282,9 @@ func (p *pass) open(ctx context.Context) error {
 		return err
 	}
 	if err := p.lower(ctx, spare); err != nil {
+		return err
+	}
+	if err := p.refill(ctx); err != nil {
 		return err
 	}
 	if top := p.folderObject("."); !slices.Contains(p.view.access[top].GetViewers(), connect.Lease(p.Name)) {

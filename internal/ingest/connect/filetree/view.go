@@ -196,6 +196,36 @@ func (s *Source) raise(ctx context.Context, rows []row) error {
 	return nil
 }
 
+// refill repeats the members of the groups in use, once for each start. An export brings the gates, but its members grant nothing.
+func (p *pass) refill(ctx context.Context) error {
+	if p.hasRefilled {
+		return nil
+	}
+	inUse := map[string]string{}
+	for _, d := range p.latestDemands() {
+		for _, g := range d.gates {
+			inUse[g.group] = g.members
+		}
+	}
+	var changes []*picketv1.PermissionChange
+	for group, members := range inUse {
+		for member := range strings.FieldsSeq(members) {
+			changes = append(changes, add(group, "member", member))
+		}
+	}
+	for some := range slices.Chunk(changes, validate.MaxItems) {
+		resp, err := p.send(ctx, some)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(resp.GetChanged(), true) {
+			p.token, p.report.Changed = resp.GetToken(), true
+		}
+	}
+	p.hasRefilled = true
+	return nil
+}
+
 // lower takes gates down.
 func (s *Source) lower(ctx context.Context, rows []row) error {
 	changes := make([]*picketv1.PermissionChange, len(rows))
@@ -206,10 +236,14 @@ func (s *Source) lower(ctx context.Context, rows []row) error {
 	return s.write(ctx, changes)
 }
 
+func (s *Source) send(ctx context.Context, changes []*picketv1.PermissionChange) (*picketv1.WritePermissionsResponse, error) {
+	return connect.Patiently(ctx, s.Cluster.WritePermissions,
+		&picketv1.WritePermissionsRequest{Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: connect.RuleSource})
+}
+
 func (s *Source) write(ctx context.Context, changes []*picketv1.PermissionChange) error {
 	for some := range slices.Chunk(changes, validate.MaxItems) {
-		resp, err := connect.Patiently(ctx, s.Cluster.WritePermissions,
-			&picketv1.WritePermissionsRequest{Changes: some, RequestId: rand.Text(), AllowUnknown: true, Source: connect.RuleSource})
+		resp, err := s.send(ctx, some)
 		if err != nil {
 			return err
 		}

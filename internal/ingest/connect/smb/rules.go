@@ -14,8 +14,10 @@ import (
 type judge struct {
 	source    string
 	isWindows bool
-	mu        sync.Mutex
-	known     map[judged]*verdict
+	// domain is the SID of the server's own, or empty if it has none.
+	domain string
+	mu     sync.Mutex
+	known  map[judged]*verdict
 }
 
 type judged struct {
@@ -59,16 +61,22 @@ func (j *judge) ruleFor(a audience) (rule filetree.Rule) {
 	for _, reason := range a.doubts {
 		doubt("", "%s", reason)
 	}
-	const unexplained = "its rules name accounts of %s, and no connected directory has that domain"
-	if !slices.Contains(a.allowed, everyone) { // the lease requires that much
-		groups := make([]string, len(a.allowed))
-		for i, sid := range a.allowed {
+	doubtDomain := func(domain string) {
+		doubt(connect.DomainMark(domain), "its rules name accounts of %s, and no connected directory has that domain", domain)
+		if domain != j.domain {
+			doubt("", "its rules name accounts of %s, which is not the server's domain, and Picket can't tell what a trust lets through", domain)
+		}
+	}
+	if !slices.Contains(a.allowed, everyone) { // the entrance requires that much
+		var groups []string
+		for _, sid := range a.allowed {
 			if domain := domainOf(sid); domain != "" {
-				groups[i] = connect.Principal(sid)
-				doubt(connect.DomainMark(domain), unexplained, domain)
+				groups = append(groups, j.holders(sid)...)
+				doubtDomain(domain)
 			} else {
-				groups[i] = connect.Own(j.source, "local:"+sid)
-				doubt("", "its rules allow %s, whose members only the server knows; Picket lets in those whom you have put in %s", sid, groups[i])
+				local := connect.Own(j.source, "local:"+sid)
+				groups = append(groups, local)
+				doubt("", "its rules allow %s, whose members only the server knows; Picket lets in those whom you have put in %s", sid, local)
 			}
 		}
 		rule.Gates = append(rule.Gates, filetree.Require(j.source, groups...))
@@ -77,13 +85,36 @@ func (j *judge) ruleFor(a audience) (rule filetree.Rule) {
 		// A wall against a group that nobody has filled would keep out nobody.
 		if domain := domainOf(sid); domain != "" {
 			rule.Gates = append(rule.Gates, filetree.Block(j.source, connect.Principal(sid)), filetree.Require(j.source, connect.Principal(domain)))
-			doubt(connect.DomainMark(domain), unexplained, domain)
+			doubtDomain(domain)
 		} else {
 			rule.Gates = append(rule.Gates, filetree.Require(j.source))
 			doubt("", "its rules deny %s, which may be anybody", sid)
 		}
 	}
 	return rule
+}
+
+// holders returns the groups of those who surely have a domain's SID in their login at the server.
+func (j *judge) holders(sid string) []string {
+	if domainOf(sid) == j.domain {
+		return []string{connect.Principal(sid), connect.History(j.domain, sid)}
+	}
+	return []string{connect.Abroad(sid), connect.History(j.domain, sid)}
+}
+
+// entrance is the way to the share. Whatever its rules allow, the server takes logins only from its own domain, and those that this trusts.
+func (j *judge) entrance() *way {
+	if j.domain == "" {
+		return &way{Rule: filetree.Rule{
+			Gates:  []filetree.Gate{filetree.Require(j.source)},
+			Doubts: []filetree.Doubt{{Reason: "the server is in no domain, so no directory has its accounts", Folder: "."}},
+		}}
+	}
+	unexplained := fmt.Sprintf("the server is in %s, and no connected directory has that domain", j.domain)
+	return &way{Rule: filetree.Rule{
+		Gates:  []filetree.Gate{filetree.Require(j.source, connect.Principal(j.domain), connect.Trusted(j.domain))},
+		Doubts: []filetree.Doubt{{Reason: unexplained, Folder: ".", Unless: connect.DomainMark(j.domain)}},
+	}}
 }
 
 // A way is what the share and the folders above a file ask of its readers. It is used by one goroutine at a time.

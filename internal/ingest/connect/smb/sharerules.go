@@ -38,23 +38,32 @@ func shareRules(ipc *smb2.Share, share string) ([]byte, error) {
 		return nil, err
 	}
 	defer pipe.Close()
-	const oneContext, oneSyntax = 1, 1 << 16
-	bind := slices.Concat(words(largestPacket<<16|largestPacket, 0, oneContext, oneSyntax), serverService, ndrSyntax)
-	if _, err := exchange(pipe, packetBind, packetBindAck, bind); err != nil {
+	if err := bind(pipe, serverService); err != nil {
 		return nil, err
 	}
-	const getInfo, level, noServer = 16 << 16, 502, 0
+	const getInfo, level, noServer = 16, 502, 0
 	name := append(utf16.Encode([]rune(share)), 0)
 	stub := words(noServer, uint32(len(name)), 0, uint32(len(name)))
 	for _, unit := range append(name, make([]uint16, len(name)%2)...) {
 		stub = le.AppendUint16(stub, unit)
 	}
 	stub = append(stub, words(level)...)
-	answer, err := exchange(pipe, packetRequest, packetResponse, append(words(uint32(len(stub)), getInfo), stub...))
+	answer, err := call(pipe, getInfo, stub)
 	if err != nil {
 		return nil, err
 	}
 	return parseShareInfo(answer)
+}
+
+func bind(pipe *smb2.File, service []byte) error {
+	const oneContext, oneSyntax = 1, 1 << 16
+	body := slices.Concat(words(largestPacket<<16|largestPacket, 0, oneContext, oneSyntax), service, ndrSyntax)
+	_, err := exchange(pipe, packetBind, packetBindAck, body)
+	return err
+}
+
+func call(pipe *smb2.File, operation uint32, stub []byte) ([]byte, error) {
+	return exchange(pipe, packetRequest, packetResponse, append(words(uint32(len(stub)), operation<<16), stub...))
 }
 
 func words(values ...uint32) (b []byte) {

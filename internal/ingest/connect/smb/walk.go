@@ -72,21 +72,27 @@ func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([
 	return workers.Wait()
 }
 
-// enter reads the share's own rules, and those of its top folder.
+// enter reads the server's domain, the share's own rules, and those of its top folder.
 func (w *walk) enter(c *session) (*way, error) {
+	const unread = "the share's own rules can't be read: %w"
 	var raw []byte
 	ipc, err := c.Mount("IPC$")
 	if err == nil {
 		raw, err = shareRules(ipc, w.share)
 	}
-	own := &verdict{}
-	if err == nil && raw != nil {
-		own, err = w.judge.verdictOn(raw, toRead)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("the share's own rules can't be read: %w", markRefusal(err))
+		return nil, fmt.Errorf(unread, markRefusal(err))
 	}
-	top := (&way{}).through(".", own, false)
+	if w.judge.domain, err = ownDomain(ipc); err != nil {
+		return nil, fmt.Errorf("the server doesn't say which domain it is in: %w", markRefusal(err))
+	}
+	own := &verdict{}
+	if raw != nil {
+		if own, err = w.judge.verdictOn(raw, toRead); err != nil {
+			return nil, fmt.Errorf(unread, err)
+		}
+	}
+	top := w.judge.entrance().through(".", own, false)
 	if raw, err = c.share.SecurityInfoRaw("", parts); err == nil {
 		top, err = w.into(top, ".", raw)
 	}
