@@ -66,7 +66,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Hundreds of nodes, and large ones](many-and-large-nodes.md)
 - [The membership: copies that merge, and names that keep their votes](membership.md)
 - [Naming a source's principals](naming-a-sources-principals.md)
-- [Only a connector fills its groups](only-a-connector-fills-its-groups.md)
+- [Only a connector opens its own rows](only-a-connector-fills-its-groups.md)
 - [Where the packets go](packets.md)
 - [Placing replicas across hosts and zones](placing-replicas.md)
 - [Connections that stayed refused after a rotation](refused-connections.md)
@@ -98,6 +98,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Only a person or `lift` ends another source's claim](claims-of-sources.md)
 - [When does a feed agree with a revocation?](cut-and-stale-files.md)
 - [Revocations and ends are frozen where they stood](departures.md)
+- [Judging logins across a trust](judging-logins-across-a-trust.md)
 - [Leaving a group that has many walls](leaving-a-walled-group.md)
 - [Limits on grants: until, inherit false and requires](limits-on-grants.md)
 - [A folder's revocations, and text that leaves it](revocations-of-folders.md)

@@ -1,7 +1,8 @@
 # Naming a source's principals
 
 A share's descriptors name SIDs, and a search names a user. The two connectors run apart, and either may be late or dead.
-So they meet only in names, which `ingest/connect/names.go` spells.
+So they meet only in names, which `ingest/connect/names.go` spells. The prefix `group:sid:` below has since become `group:connect-sid:`
+([why](only-a-connector-fills-its-groups.md)), and [trusts](judging-logins-across-a-trust.md) have added three kinds of group.
 
 | row | written by | says |
 | --- | --- | --- |
