@@ -15,6 +15,6 @@ denies that were newer than the revocation. A test with no pass after the revoca
 Only the last was built. It is one condition, in `permissions/connected.go`: a membership of the source `connect` that anybody else removes stays, walls-only, and that source's. It is the state that the connector's next listing
 would have made, so exports, catch-ups and lifts know it already. It applies from protocol 8.
 
-The price: no person can end those walls, short of a load under that source's name. A domain's mark, which a person revokes to hand the domain to another source, now counts only while it is a full membership.
+The price: no person can end those walls, short of passing for a connector. A domain's mark, which a person revokes to hand the domain to another source, now counts only while it is a full membership.
 
 The other direction, a member whom a person adds, has [its own entry](only-a-connector-fills-its-groups.md).

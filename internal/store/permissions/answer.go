@@ -91,7 +91,7 @@ func (w *writer) answerGuess(a provisional.Answer, before *slot) {
 	if before.fact.Relation == keys.Parent {
 		request = before.ownPlace()
 	}
-	if a.Release && request != nil {
+	if a.Release && request != nil && !w.isGate(before.fact.Name(), before.fact.Relation, string(before.fact.Target)) {
 		w.req = &picketv1.WritePermissionsRequest{Lift: true, AllowUnknown: true}
 		w.apply(keys.Held(before.fact, request).Change)
 		return

@@ -93,10 +93,10 @@ func (w *writer) isGate(object string, relation keys.Relation, group string) boo
 //
 // A connector's membership that anybody else ends stays walls-only. The source still has the member in the group, and
 // goes on refusing them what it denies that group. See journal/a-revoked-member-is-still-denied.md.
-func (w *writer) spareConnected(before, after *slot, e edit) *slot {
+func (w *writer) spareConnected(before, after *slot) *slot {
 	isMembership := before.fact.Relation == keys.MemberOf
 	switch {
-	case isMembership && before.has(keys.ConnectSource) && !after.present && e.source != keys.ConnectSource && w.guardsConnectors():
+	case isMembership && before.has(keys.ConnectSource) && !after.present && !w.isConnector() && w.guardsConnectors():
 		after.put(nil, keys.ConnectSource)
 		after.wallsOnly = true
 	case !w.req.Exported || !w.overrulesConnector(before, after):

@@ -252,7 +252,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		w.fail(errNoRight(before.describe()))
 		return false
 	}
-	after = w.spareConnected(before, after, e)
+	after = w.spareConnected(before, after)
 	if !after.sameFact(before) && w.isBlockedByOthers(after, e) {
 		after, deferred = before.clone(), true
 		after.deferEdit(e, pinned)

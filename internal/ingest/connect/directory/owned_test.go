@@ -9,6 +9,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -197,11 +198,16 @@ func TestOnlyAConnectorPostponesItsLease(t *testing.T) {
 
 // The share finds the gate there, and so doesn't put it up when the file's own rules come to need it.
 func TestASuspectedMovesGateOutlastsItsQuestion(t *testing.T) {
-	s := newSite(t).addShare()
-	s.write(connect.RuleSource, rule("doc:files/old", "requires", connect.Own("files", "any:nobody")))
-	copied := &picketv1.CopyRestrictions{From: "doc:files/old", To: "doc:files/a", Provisional: true}
-	s.write("files", &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: copied}})
-	require.Empty(t, s.readers())
-	require.ErrorContains(t, s.try(from(""), revocation("doc:files/a", "requires", connect.Own("files", "any:nobody"))), "only picket connect")
-	require.Empty(t, s.readers())
+	nobody := connect.Own("files", "any:nobody")
+	for _, isProvisional := range []bool{false, true} {
+		s := newSite(t).addShare()
+		s.write(connect.RuleSource, rule("doc:files/old", "requires", nobody))
+		copied := &picketv1.CopyRestrictions{From: "doc:files/old", To: "doc:files/a", Guessed: true, Provisional: isProvisional}
+		s.write("files", &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: copied}})
+		require.NoError(t, s.store.Answer(&wire.Answer{
+			Release: true, Hops: []*wire.Hop{{Giver: copied.From, Taker: copied.To}}, Objects: []string{copied.To},
+			Guesses: [][]byte{keys.FactKey(copied.To, keys.Requires, nobody)},
+		}))
+		require.Empty(t, s.readers(), isProvisional)
+	}
 }

@@ -262,6 +262,7 @@ func TestWhatAPersonDoesToAMembershipEndsNoDeny(t *testing.T) {
 		"two":                          {Changes: []*picketv1.PermissionChange{revoked, revoked}},
 		"a lift":                       {Changes: []*picketv1.PermissionChange{revoked}, Lift: true},
 		"a feed's removal":             {Changes: []*picketv1.PermissionChange{revoked}, Source: "hr"},
+		"a feed of the same name":      {Changes: []*picketv1.PermissionChange{revoked}, Source: connect.RuleSource, ExportId: "1", SourceNote: []byte("1")},
 		"an end":                       {Changes: []*picketv1.PermissionChange{ended}},
 		"a revocation of the end, too": {Changes: []*picketv1.PermissionChange{ended, revoked}},
 	} {
