@@ -31,8 +31,9 @@ func IsLease(group string) bool {
 	return isOwn && !strings.Contains(source, ":")
 }
 
-// IsGateGroup reports whether a share says its rules with a group: its lease, or one that holds some of a descriptor's SIDs.
-func IsGateGroup(share, group string) bool {
+// IsGate reports whether a share says its rules so: it requires its lease, and requires or blocks groups of a descriptor's SIDs.
+func IsGate(share string, relation Relation, group string) bool {
 	rest, isOwn := strings.CutPrefix(group, ConnectGroupPrefix+share)
-	return isOwn && (rest == "" || strings.HasPrefix(rest, ":any:"))
+	isAnyOf := strings.HasPrefix(rest, ":any:")
+	return isOwn && (relation == Requires && (rest == "" || isAnyOf) || relation == Blocked && isAnyOf)
 }

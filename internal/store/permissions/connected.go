@@ -81,7 +81,7 @@ func shareOf(object string) string {
 
 func (w *writer) isGate(object string, relation keys.Relation, group string) bool {
 	share := shareOf(object)
-	if relation != keys.Requires && relation != keys.Blocked || !keys.IsGateGroup(share, group) || !w.guardsConnectors() {
+	if !keys.IsGate(share, relation, group) || !w.guardsConnectors() {
 		return false
 	}
 	note, _ := w.get(slices.Concat(keys.NotePrefix, []byte(keys.ConnectSource+"."+share)))

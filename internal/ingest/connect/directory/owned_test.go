@@ -161,8 +161,8 @@ func TestOnlyAConnectorLiftsItsGatesUntilTheShareIsRetired(t *testing.T) {
 	require.Equal(t, []string{"ana"}, s.readers())
 
 	// People's own rules stay theirs, also those that name the share's groups.
-	s.write("", rule("doc:own", "requires", shareLease), rule("doc:files/a", "blocked", sid("claims")))
-	s.write("", revocation("doc:own", "requires", shareLease), revocation("doc:files/a", "blocked", sid("claims")))
+	s.write("", rule("doc:own", "requires", shareLease), rule("doc:files/a", "blocked", shareLease))
+	s.write("", revocation("doc:own", "requires", shareLease), revocation("doc:files/a", "blocked", shareLease))
 
 	require.NoError(t, s.try(from(connect.RuleSource), gates[0]))
 	require.Equal(t, []string{"ana", "ben"}, s.readers())

@@ -46,7 +46,10 @@ func newGate(source, relation string, groups []string) Gate {
 func leaseGate(source string) Gate { return Gate{relation: requires, group: connect.Lease(source)} }
 
 func (g Gate) isOf(source string) bool {
-	return keys.IsGateGroup(source, g.group)
+	if g.relation == requires {
+		return keys.IsGate(source, keys.Requires, g.group)
+	}
+	return keys.IsGate(source, keys.Blocked, g.group)
 }
 
 func (g Gate) is(other Gate) bool { return g.relation == other.relation && g.group == other.group }
