@@ -39,16 +39,15 @@ func TestAGatewayThatCantReachAShardStepsAsideWhileAnotherCan(t *testing.T) {
 	c.WaitReady()
 
 	c.Cut([]string{"gateway-0"}, c.Replicas(0))
-	// It rightly returns whenever the other misses a round, as on a busy machine. So all must hold at one go, and not at the first.
-	rig.Eventually(t, "gateway-0 steps aside, and says so to status, balancers and clients", func() bool {
-		if !strings.Contains(c.Status("gateway-0").GetProblem(), "stepped aside") {
-			return false
-		}
-		out, err := rig.Run(t, "status", "--dir", c.Dir)
-		require.True(t, open(t, c, 0).isPartial(), "it still answers whoever asks")
-		status, headers := checkHealth(t, c, 0)
-		return err != nil && strings.Contains(out, "stepped aside") && status != http.StatusOK && headers.Get(header.Avoid) != ""
+	rig.Eventually(t, "gateway-0 steps aside", func() bool {
+		return strings.Contains(c.Status("gateway-0").GetProblem(), "stepped aside")
 	})
+	require.False(t, passesHealthCheck(t, c, 0))
+	out, err := rig.Run(t, "status", "--dir", c.Dir)
+	require.Error(t, err, out)
+	require.True(t, open(t, c, 0).isPartial(), "it still answers whoever asks")
+	_, headers := checkHealth(t, c, 0)
+	require.NotEmpty(t, headers.Get(header.Avoid))
 	both, whole := open(t, c, 0, 1), 0
 	rig.Eventually(t, "a client keeps to the other", func() bool {
 		if whole++; both.isPartial() {

@@ -49,5 +49,9 @@ func TestAStarvedGatewayStepsAsideAndAStarvedLeaderHandsOver(t *testing.T) {
 	feed()
 	starver.Wait()
 	c.WaitReady()
-	rig.Eventually(t, "gateway-0 returns", func() bool { return passesHealthCheck(t, c, 0) })
+	rig.Eventually(t, "gateway-0 ends its warning", func() bool {
+		status := c.Status("gateway-0")
+		return status != nil && !strings.Contains(strings.Join(status.GetWarnings(), "\n"), "much slower than its peers")
+	})
+	require.True(t, passesHealthCheck(t, c, 0))
 }

@@ -28,6 +28,10 @@ One gateway still left now and then, at 48%, which is as meant. But `picket stat
 It now only warns, of that and of a store's starved host: such a gateway's answers are whole, and it returns when another stops. A gateway that lacks a shard still fails it, since stopping its peer
 would make answers partial, and so does a store's slow disk, which may be about to fail.
 
+**At full size a starved gateway came back too soon,** and answered in seconds. Reading the rule shows two ways. Little is stolen from an idle host, so it looked sound. And five gateways at 3,000 a second are over 85% busy,
+the more so since its own idle work was counted as their load, so it was recalled whatever its state. Now it spins on all of its cores for a second first, and returns only if its part of the load is at most 85% of what it got.
+A failed trial is repeated after ten seconds. Only peers that are 95% busy, or silent for two rounds, recall it untried. Trying it with real searches would cost those their time. This is tested only by rounds, not on a starved host.
+
 **Not covered.** Slow links are tested only on a fake clock. If only one node lies outside a gateway's zone, it is the one keeper that counts, and its slowness is the gateway's too.
 
 **No false alarm was found** in one run each: fifteen gateways on five cores beside forty spinning processes and three that sync, for 45 s; and gateways whose syncs all take 15, 40 or 100 ms, with callers at only one.

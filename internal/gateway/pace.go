@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -22,7 +23,11 @@ const (
 	// stolenDelay is in proportion to the time that a hypervisor takes. A quarter adds some 30 ms to the slowest searches.
 	stolenDelay = 120 * time.Millisecond
 	// The quicker gateways have room if they would be at most roomToLeave busy, and keep it up to roomToStayOut.
-	roomToLeave, roomToStayOut = 0.7, 0.85
+	// Above fullLoad any help is better than none.
+	roomToLeave, roomToStayOut, fullLoad = 0.7, 0.85, 0.95
+	// A starved host looks sound while it is idle. So before it returns, a gateway keeps its cores busy for trialTime,
+	// to see how many it gets. After a failure it waits for trialRounds. A load under leastTried cores needs no trial.
+	trialTime, trialRounds, leastTried = time.Second, 20, 0.25
 	// A link may be slow only under load. So a gateway stays out for firstRest rounds after it was last slow, and for twice
 	// as many each time that it is slow again within relapseRounds of its return, up to longestRest.
 	firstRest, longestRest, relapseRounds = 6, 240, 120
@@ -61,28 +66,23 @@ type paceVerdict struct {
 	slowRounds, soundRounds int
 	// rest is how many sound rounds it last had to stay out for.
 	rest int
+	// untilTrial counts down the rounds after a trial that failed.
+	untilTrial int
 }
 
 func (v paceVerdict) stepsAside() bool { return v.why != "" }
 
 // next takes one round: this gateway's pace, and that of each other one that is ready and reaches the shards that it does.
-func (v paceVerdict) next(own *wire.GatewayPace, others []*wire.GatewayPace) paceVerdict {
+// try returns how many cores the host gives.
+func (v paceVerdict) next(own *wire.GatewayPace, others []*wire.GatewayPace, try func() float64) paceVerdict {
 	quicker := slices.DeleteFunc(slices.Clone(others), func(p *wire.GatewayPace) bool {
 		isFarBusier := own.BusyCores > 2*p.BusyCores+own.Cores/4 // its own load is then cause enough
 		return delayOf(own) < slowDelay || delayOf(own) < slowFactor*delayOf(p) || isFarBusier
 	})
-	wasAside := v.stepsAside()
 	switch {
-	case wasAside && len(quicker) == 0:
-		v.soundRounds++
-		if v.soundRounds >= v.rest || loadOn(others, own, others) > roomToStayOut {
-			return paceVerdict{rest: v.rest}
-		}
-	case wasAside && loadOn(quicker, own, others) > roomToStayOut:
-		return paceVerdict{rest: v.rest}
-	case wasAside:
-		v.soundRounds = 0
-	case loadOn(quicker, own, others) > roomToLeave:
+	case v.stepsAside():
+		return v.whileAside(quicker, others, try)
+	case loadOn(quicker, own.BusyCores+busyCores(others)) > roomToLeave:
 		v.slowRounds = 0
 		if v.soundRounds++; v.soundRounds >= relapseRounds {
 			v.rest = 0
@@ -97,12 +97,38 @@ func (v paceVerdict) next(own *wire.GatewayPace, others []*wire.GatewayPace) pac
 	return v
 }
 
-// loadOn returns how busy some gateways would be with the load of all. It is over 1 if there are none.
-func loadOn(some []*wire.GatewayPace, own *wire.GatewayPace, others []*wire.GatewayPace) float64 {
-	busy, cores := own.BusyCores, 0.0
-	for _, p := range others {
-		busy += p.BusyCores
+// whileAside has the gateway return once it has rested or is needed, if its host can carry its part of the load.
+func (v paceVerdict) whileAside(quicker, others []*wire.GatewayPace, try func() float64) paceVerdict {
+	ready, busy := paceVerdict{rest: v.rest}, busyCores(others)
+	load := loadOn(others, busy)
+	v.soundRounds++
+	if len(quicker) > 0 {
+		load, v.soundRounds = loadOn(quicker, busy), 0
 	}
+	v.untilTrial = max(0, v.untilTrial-1)
+	if load > fullLoad {
+		return ready
+	}
+	if load <= roomToStayOut && v.soundRounds < v.rest || v.untilTrial > 0 {
+		return v
+	}
+	if part := busy / float64(len(others)+1); part < leastTried || part <= roomToStayOut*try() {
+		return ready
+	}
+	v.untilTrial = trialRounds
+	return v
+}
+
+func busyCores(paces []*wire.GatewayPace) (sum float64) {
+	for _, p := range paces {
+		sum += p.BusyCores
+	}
+	return sum
+}
+
+// loadOn returns how busy some gateways would be with a load of so many cores. It is over 1 if there are none.
+func loadOn(some []*wire.GatewayPace, busy float64) float64 {
+	cores := 0.0
 	for _, p := range some {
 		cores += p.Cores * (1 - p.Stolen)
 	}
@@ -137,6 +163,26 @@ func (g *gateway) measurePace(last *hostMeter) *wire.GatewayPace {
 	}
 	*last = now
 	return pace
+}
+
+// tryHost returns how many cores the gateway gets when it asks for all. The next round's pace doesn't cover the trial.
+func (g *gateway) tryHost(meter *hostMeter) float64 {
+	cores := g.measurePace(meter).Cores
+	end := time.Now().Add(trialTime)
+	var spinning sync.WaitGroup
+	for range int(cores) {
+		spinning.Go(func() {
+			for time.Now().Before(end) {
+				runtime.Gosched() // whoever still calls goes first
+			}
+		})
+	}
+	spinning.Wait()
+	got := g.measurePace(meter)
+	if meter.own == 0 { // there is no /proc
+		return cores
+	}
+	return min(got.BusyCores, cores*(1-got.Stolen)) // some kernels count stolen time as the process's own
 }
 
 // stolenShare is a share of all the host's time. Of the little that an idle host wants, most may be stolen in waking it.

@@ -16,14 +16,22 @@ import (
 type fleet struct {
 	paces    []*wire.GatewayPace
 	verdicts []paceVerdict
+	// A trial finds that a host gives so many cores.
+	given  float64
+	trials int
 }
 
 func newFleet(n int) *fleet {
-	f := &fleet{verdicts: make([]paceVerdict, n)}
+	f := &fleet{verdicts: make([]paceVerdict, n), given: 4}
 	for range n {
 		f.paces = append(f.paces, &wire.GatewayPace{TrailMicros: 2000, TripMicros: 2000, LateMicros: 1000, Cores: 4})
 	}
 	return f
+}
+
+func (f *fleet) try() float64 {
+	f.trials++
+	return f.given
 }
 
 // round has all gateways decide at once, and returns how many are ready afterwards.
@@ -39,7 +47,7 @@ func (f *fleet) round(busyCores float64) (ready int) {
 	}
 	for i, own := range f.paces {
 		others := slices.DeleteFunc(slices.Clone(serving), func(p *wire.GatewayPace) bool { return p == own })
-		if f.verdicts[i] = f.verdicts[i].next(own, others); !f.verdicts[i].stepsAside() {
+		if f.verdicts[i] = f.verdicts[i].next(own, others, f.try); !f.verdicts[i].stepsAside() {
 			ready++
 		}
 	}
@@ -91,6 +99,34 @@ func TestALinkThatIsSlowOnlyUnderLoadIsTriedEverMoreSeldom(t *testing.T) {
 		f.round(3)
 	}
 	require.Equal(t, 3, f.round(3), "it is mended")
+}
+
+// Little is stolen from a host that wants little. So once it has stepped aside, only a trial shows that it is still starved.
+func TestAStarvedGatewayReturnsOnlyOnceItsHostCanCarryItsPart(t *testing.T) {
+	starve := func() *fleet {
+		f := newFleet(6)
+		f.paces[0].Stolen, f.given = 0.6, 1.6
+		for range reachRounds {
+			f.round(12)
+		}
+		f.paces[0].Stolen = 0.05
+		for range 200 {
+			require.Equal(t, 5, f.round(12))
+		}
+		for range 200 {
+			require.Equal(t, 5, f.round(18), "the others would like help, but it would answer in seconds")
+		}
+		require.LessOrEqual(t, f.trials, 400/trialRounds)
+		return f
+	}
+	require.Equal(t, 6, starve().round(20), "the others are full")
+
+	f := starve()
+	f.given = 3.8
+	for range trialRounds {
+		f.round(12)
+	}
+	require.Equal(t, 6, f.round(12), "it is mended")
 }
 
 func TestGatewaysNeverAllStepAside(t *testing.T) {

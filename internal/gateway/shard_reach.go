@@ -83,6 +83,7 @@ func (g *gateway) slowness() paceVerdict {
 // watchShardReach compares paces too. It asks the other gateways nothing while this one is quick and reaches every shard.
 func (g *gateway) watchShardReach(ctx context.Context) {
 	var meter hostMeter
+	var heard peerAnswers
 	g.measurePace(&meter)
 	clock.Every(ctx, compareReachEvery, func() {
 		var unreached []uint32
@@ -96,16 +97,22 @@ func (g *gateway) watchShardReach(ctx context.Context) {
 			g.audit.ProbeIfIdle()
 		}
 		reaches, paces := map[string][]uint32{}, []*wire.GatewayPace{}
+		var answers peerAnswers
 		if len(unreached) > 0 || maybeSlow {
-			for name, theirs := range g.askShardReach(ctx) {
-				reaches[name] = theirs.Unreached
-				if theirs.Pace != nil && !lacksAnother(theirs.Unreached, unreached) {
-					paces = append(paces, theirs.Pace)
-				}
+			answers = g.askShardReach(ctx)
+		}
+		if !g.shardReach().stepsAside() && !g.slowness().stepsAside() {
+			heard = nil
+		}
+		for name, theirs := range answers.orElse(heard) {
+			reaches[name] = theirs.Unreached
+			if theirs.Pace != nil && !lacksAnother(theirs.Unreached, unreached) {
+				paces = append(paces, theirs.Pace)
 			}
 		}
+		heard = answers
 		g.reach.Store(new(g.shardReach().next(unreached, reaches)))
-		was, is := g.slowness(), g.slowness().next(pace, paces)
+		was, is := g.slowness(), g.slowness().next(pace, paces, func() float64 { return g.tryHost(&meter) })
 		g.slow.Store(&is)
 		if was.stepsAside() != is.stepsAside() {
 			g.Log.Info("readiness changed", "ready", !is.stepsAside(), "problem", is.why)
@@ -113,11 +120,22 @@ func (g *gateway) watchShardReach(ctx context.Context) {
 	})
 }
 
+// peerAnswers has one round's answers, by gateway.
+type peerAnswers map[string]*wire.ShardReach
+
+// orElse falls back on the round before, if nobody has answered. A gateway that has stepped aside is often the cause of that itself.
+func (a peerAnswers) orElse(earlier peerAnswers) peerAnswers {
+	if len(a) == 0 {
+		return earlier
+	}
+	return a
+}
+
 // askShardReach returns the answer of each other gateway that serves.
-func (g *gateway) askShardReach(ctx context.Context) map[string]*wire.ShardReach {
+func (g *gateway) askShardReach(ctx context.Context) peerAnswers {
 	ctx, cancel := context.WithTimeout(ctx, askReachTimeout)
 	defer cancel()
-	others := map[string]*wire.ShardReach{}
+	others := peerAnswers{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, node := range g.Cluster.Config().ByRole(cluster.Gateway) {

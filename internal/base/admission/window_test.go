@@ -36,7 +36,9 @@ type network struct {
 // An outcome counts what became of the requests of one call of offer. It is whole once they have all ended.
 type outcome struct {
 	answered, inSecond, inTime, held, madeLate, refused int
-	byLane                                              map[*Lane]int
+	// tooLong counts those that would be late on an idle cluster too.
+	tooLong int
+	byLane  map[*Lane]int
 }
 
 // add counts a request that took so long, of which it was held for some time by its lane.
@@ -109,6 +111,9 @@ func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) 
 	served := max(0, time.Until(n.freeAt[0])) + service
 	n.freeAt[0] = time.Now().Add(served)
 	o.byLane[lane]++
+	if service+delay > 80*time.Millisecond {
+		o.tooLong++
+	}
 	o.add(time.Since(began)+served+delay, time.Since(began), nil)
 	n.mu.Unlock()
 	time.Sleep(served + delay)
@@ -234,7 +239,7 @@ func TestGatewaysComeToLikePartsAndRecoverWithinASecond(t *testing.T) {
 		}
 		require.Zero(t, after.refused)
 		require.Zero(t, after.madeLate)
-		require.Greater(t, after.inTime, after.answered*995/1000, "one search in 6,000 is late by its own work")
+		require.Equal(t, after.answered-after.tooLong, after.inTime)
 	})
 }
 
