@@ -42,3 +42,17 @@ At 768 dimensions the neighbours are searched first in any case, and it adds 2%.
   number in their text. That was the two misses above. The bound now applies only after 256.
 - The bench then still showed 88% for two or three words. It looks only among chunks that no write of the run could touch, and the page had a nearer one that a write could. It now counts that.
   The figure of "about half" was measured without that correction, and so is probably a little low.
+
+## Hidden matches counted towards the 256
+
+A stale shard counted matches that the user had lost. With 600 such titles the nearest lost its place, in an answer that wasn't `partial`, and that told of the titles.
+After 256 matches the bar was also that of the nearest eight, so the outcome depended on the order of rows, which follows from everybody's documents.
+
+| option | verdict |
+| --- | --- |
+| No bound | A form that no chunk has would have every match's wording read |
+| Set `partial` when a shard gives up | The flag would tell the same |
+| **Give up only for 256 nearer matches, and name their documents** | Chosen. The gateway rechecks them as it does a costly search's, and asks again without the hidden ones |
+
+Where no near chunk has the word, a shard now reads about 256 × (1 + ln(matches / 256)) wordings, or 1,400 of 20,000, where it read about 300. A reply that gives up names up to 256 documents, and takes
+another round if one of those has a retracted chunk. Neither was timed. Each stripe of a costly search counts for itself, so a striped search may keep a place that a whole one gives up.

@@ -21,3 +21,9 @@ The shard then skipped a document that had just left such a folder. But a wait h
 One who has lost a large folder while all of a shard's replicas are cut off may wait up to 30 s, where it was 2. That was not timed. If it matters, build the fourth option.
 
 **What is left.** A search by a vector alone still names folders, so a document that has just left one may be late there.
+
+That is no wrong answer. A shard still counts the grants that it knows inside a closed folder, so whatever it skips is visible only by a move or a grant that it lacks. Promise 5 lets those be late, and after 30 s the answer
+is `partial`. Naming no folder would not end it either: a shard is given the user's present groups, so it also misses a document that has left the folder of a group which the user has since lost.
+And one whom a departure keeps from a large folder would pay for a list of its documents in search after search, since no shard ever learns of departures.
+
+While it lasts, the absence does tell that some chunk of the lost folder was among the shard's nearest to the vector. The fourth option would end that, and isn't built.

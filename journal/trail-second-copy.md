@@ -69,3 +69,8 @@ that the copy was there. But a leaving node did hand on only what nobody else ha
 
 In the next run, `WhoSaw` lacked a response from 23 ms before its gateway lost its disk, and named only the uncertain window of a crash. It had read the anchors while the chain was still open.
 The gateway then anchored the loss and fetched the chain back, and after that the walk found the gateway's own disk intact. A walk that finds that now reads the anchor again.
+
+## A store's copy while a node leaves
+
+A leaving node handed nothing on if a store had the segment, and might hand it to a store. Until the node had left, its own copy made the store's surplus, so a gateway's tidying could delete that, and leave only the gateway's.
+Telling gateways who is leaving would take a new record, and a survey from before it could still delete. So while the trail's gateway stays, a store's copy doesn't count, and no store is chosen. A retirement now waits if no gateway or index node can take the file.

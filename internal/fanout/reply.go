@@ -46,7 +46,8 @@ type reply struct {
 	// These are as in the message.
 	tooCostly, outdatedPostings, wantsStripes bool
 	striped                                   uint64
-	charged                                   []byte
+	// charged has an encoded wire.Listing for each of its stripes that sent one.
+	charged [][]byte
 
 	decoded []*Candidate
 	unread  fields
@@ -65,7 +66,7 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 		case fieldTooCostly:
 			r.tooCostly = f.value != 0
 		case fieldCharged:
-			r.charged = f.bytes
+			r.charged = append(r.charged, f.bytes)
 		case fieldOutdatedPostings:
 			r.outdatedPostings = f.value != 0
 		case fieldPilotQuery:

@@ -106,6 +106,7 @@ func (p striping) takeAll(all []*Candidate, floor float32) {
 	for _, from := range p.stripes[1:] {
 		widen(whole.progress, from.progress)
 		whole.outdatedPostings = whole.outdatedPostings || from.outdatedPostings
+		whole.charged = append(whole.charged, from.charged...)
 		if from.nearest != nil && (whole.nearest == nil || compareNearness(from.nearest, whole.nearest) < 0) {
 			whole.nearest = from.nearest
 		}

@@ -14,6 +14,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -158,19 +159,32 @@ func (w *twin) countNearestFound(e fusedExam) (found, wanted int) {
 	return found, wanted
 }
 
-// A form that hardly any chunk has must not have every match's wording read.
-func TestTheSearchForTheNearestPassesOverFewChunksWithOtherForms(t *testing.T) {
-	var n nearestSearch
-	n.start(true, noSimilarity)
-	for i := range freelyPassedOver {
-		require.True(t, n.wants(1, 0))
-		n.offer(Hit{Similarity: max(0.5, 0.9-float32(i)/100)}, false)
+// A form that hardly any chunk has must not have every match's wording read. The order of rows follows from hidden documents too,
+// so it must not decide whether the search gives up.
+func TestTheSearchForTheNearestGivesUpOnlyForSoManyNearerMatches(t *testing.T) {
+	const matches = 20_000
+	for seed := range uint64(20) {
+		nearer := mostPassedOver - int(seed%2) // than the one with the word
+		var n nearestSearch
+		n.start(true, noSimilarity)
+		read := 0
+		for _, rank := range rand.New(rand.NewPCG(seed, 1)).Perm(matches) {
+			h := Hit{Key: content.Key{Doc: "d", ID: uint64(rank / 2)}, Similarity: 1 - float32(rank)/matches}
+			if n.wants(1, h.Similarity) {
+				read++
+				n.offer(h, rank == nearer)
+			}
+		}
+		require.Less(t, read, 6*mostPassedOver)
+		if nearer < mostPassedOver {
+			require.NotNil(t, n.found)
+			require.Nil(t, n.charged())
+		} else {
+			require.Nil(t, n.found)
+			require.Len(t, n.charged().GetContents(), mostPassedOver/2)
+			require.Less(t, slices.Max(n.charged().Contents), uint64(mostPassedOver/2))
+		}
 	}
-	require.False(t, n.wants(1, 0.82))
-	require.True(t, n.wants(1, 0.84))
-	n.offer(Hit{Similarity: 0.95}, false)
-	require.False(t, n.wants(1, 0.835))
-	require.Nil(t, n.found)
 }
 
 func countTrue(is bool) int {

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"strings"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -11,8 +14,9 @@ import (
 // way: from the similarity of the nearest so far, a row needs only one point. See journal/a-place-for-the-nearest.md.
 
 // A match is passed over if it has the words only in other forms, or in its title or metadata. A form that no chunk has would
-// have every match's wording read. So after freelyPassedOver such matches, the search looks no further than the nearest few of them.
-const freelyPassedOver, fewPassedOver = 256, 8
+// have every match's wording read. So a shard proposes no chunk if mostPassedOver such matches are nearer, in whatever order it
+// meets them. A stale shard may be wrong about what the user may see, so it then names their documents, for the gateway to recheck.
+const mostPassedOver = 256
 
 var unreachable = float32(math.Inf(1))
 
@@ -22,13 +26,12 @@ type nearestSearch struct {
 	found *Hit
 	// bar is the similarity that a match must reach to be looked at. It never falls.
 	bar float32
-	// passedOver counts those matches, and nearestPassed has the highest of their similarities, rising.
-	passedOver    int
-	nearestPassed []float32
+	// passedOver has the nearest of those matches, nearest first.
+	passedOver []Hit
 }
 
 func (n *nearestSearch) start(isWanted bool, floor float32) {
-	n.found, n.bar, n.passedOver, n.nearestPassed = nil, unreachable, 0, n.nearestPassed[:0]
+	n.found, n.bar, n.passedOver = nil, unreachable, nil
 	if isWanted {
 		n.bar = floor
 	}
@@ -42,19 +45,38 @@ func (n *nearestSearch) wants(points keyword.Points, similarity float32) bool {
 // offer takes a match that the user may see, and that has reached the bar.
 func (n *nearestSearch) offer(h Hit, hasWord bool) {
 	if !hasWord {
-		n.passOver(h.Similarity)
+		n.passOver(h)
 	} else if n.found == nil || h.Similarity > n.found.Similarity || compareHits(&h, n.found) < 0 {
 		n.found, n.bar = &h, h.Similarity
 	}
 }
 
-func (n *nearestSearch) passOver(similarity float32) {
-	at, _ := slices.BinarySearch(n.nearestPassed, similarity)
-	n.nearestPassed = slices.Insert(n.nearestPassed, at, similarity)
-	n.nearestPassed = slices.Delete(n.nearestPassed, 0, max(0, len(n.nearestPassed)-fewPassedOver))
-	if n.passedOver++; n.passedOver >= freelyPassedOver {
-		n.bar = max(n.bar, n.nearestPassed[0])
+func (n *nearestSearch) passOver(h Hit) {
+	at, _ := slices.BinarySearchFunc(n.passedOver, h.Similarity, func(p Hit, similarity float32) int { return cmp.Compare(similarity, p.Similarity) })
+	n.passedOver = slices.Insert(n.passedOver, at, h)
+	if len(n.passedOver) < mostPassedOver {
+		return
 	}
+	n.passedOver = n.passedOver[:mostPassedOver]
+	if last := n.passedOver[mostPassedOver-1].Similarity; last > n.bar {
+		n.found, n.bar = nil, last
+	}
+}
+
+// charged returns the documents for which it has given up, or nil if it hasn't.
+func (n *nearestSearch) charged() *wire.Listing {
+	if n.found != nil || len(n.passedOver) < mostPassedOver {
+		return nil
+	}
+	out, names := &wire.Listing{}, strings.Builder{}
+	for _, h := range n.passedOver {
+		if !slices.Contains(out.Contents, h.Key.ID) {
+			names.WriteString(h.Key.Doc)
+			out.NameEnds, out.Contents = append(out.NameEnds, uint32(names.Len())), append(out.Contents, h.Key.ID)
+		}
+	}
+	out.Names = names.String()
+	return out
 }
 
 // hasWordInText reports whether the text of a row of the current part has one of the words as it was typed.

@@ -72,7 +72,7 @@ func (s *rankedSearch) judge(v *verdict, ranking *fanout.Ranking, next []*fanout
 	if s.keywords != nil {
 		s.keepNearest(v, quota)
 	}
-	if s.found.IsTooCostly() {
+	if s.found.HasCosts() {
 		v.dropped = true
 		if s.mayDrop(snap) { // as in drop
 			s.found.RecheckCosts(snap, s.isWithin)
