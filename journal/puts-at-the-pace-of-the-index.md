@@ -33,6 +33,8 @@ An earlier pair of runs, before searches had one plan for their rounds, had 0 an
   Eight runs that were not starved had none of these, with either limit, so only a test on a fake clock shows the mend.
 - **A search waits 2 s for a shard to index a title that was cleared,** and that is queued behind the re-index. With the version store's replicas paused in turn for up to 400 ms, the shard fell
   1.5 to 3.8 s behind, and one run in four had 6 such answers. I expect that this wait is also the p99 of 1 to 2 s. It is open: a shard would have to index titles out of order.
+  [A script](../faults/search/cleared-title-waits-for-a-lagging-shard.py) shows it. The gateway could read the title and wait only if that has one of the words, at the price of a round. To score the document
+  itself would not do, since the shard's samples lack the title too. Neither is built: the answer says that it is `partial`, and a longer wait only moves the bound.
 
 **Flows.** With one flow for a credential, its single puts would wait behind its own storm. The regulator, with the puts of retracted documents set apart, took the median of other puts from 1,464 ms to 25,
 but left their p99 at 3.2 s, since some of those were of retracted documents too. Setting apart single documents took it to 94 ms. With `--event reissue-storm --pause index-0-0`, no search failed in three runs.

@@ -26,3 +26,7 @@ With the product's fix and the first rule, five more runs on the same cluster ha
 
 **Review.** That allowance never ended, so a title that could not be reinstated would have passed. It now ends with a put that neither corrects a retraction nor brings a retracted sentence back, or that lifts the title's sentence.
 Over 30 such documents and 1,200 writes in a store with the product's rules, the check allowed all 108 withheld titles, and 290 that were served. Replaying every put's marks was too slow, so it starts at the last retraction.
+
+**Once more, at full size.** [Two runs of an upgrade](where-the-time-goes.md) each reported one such title, of one document, while every node still ran 0.3.1, which has the product's fault above. To see whether anything else was left, documents
+whose titles share words with a chunk went through three runs each in a store with the product's rules, with the reset between, and with marks that came at once or late. Today's rule gave 118 withheld titles in 10,413 checks,
+and the checker allowed all. Without the excuse for a reinstated title, it objected to one document of 601, just after a reset. So the product was wrong, and the benchmark right, as far as that shows: the two answers weren't kept.
