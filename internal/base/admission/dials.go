@@ -15,7 +15,8 @@ const fewestTaken = 16
 
 // dials follows the connections that count as one window's.
 type dials struct {
-	// count is of the round under way, and rate is that of the latest round, in connections a second.
+	// count is of the round under way. rate, in connections a second, falls by half a round at most, since a busy
+	// gateway accepts them in bunches.
 	count int
 	rate  float64
 	// unsent estimates the requests that wait for a connection.
@@ -36,10 +37,10 @@ func (l *Lane) NoteConnection() {
 func (d *dials) endRound(asked int, lasted time.Duration) (wanted int) {
 	wanted = max(asked, d.count)
 	d.unsent = max(0, d.unsent+d.count-asked)
-	if d.count < asked/4 { // nearly every request found a connection, so none waits for one
+	d.rate, d.count = max(d.rate/2, float64(d.count)/lasted.Seconds()), 0
+	if d.rate*lasted.Seconds() <= float64(asked)/4 { // nearly every request found a connection, so none waits for one
 		d.unsent = 0
 	}
-	d.rate, d.count = float64(d.count)/lasted.Seconds(), 0
 	return wanted
 }
 
