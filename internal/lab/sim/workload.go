@@ -181,10 +181,10 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, p
 		retry()
 		return
 	}
-	own, floor := g.Now().UnixMicro(), g.floors[wr.store]
+	tied, floor := g.tiedTime(wr.store), g.floors[wr.store]
 	poll, witness := g.witnesses[wr.store].Attest(&wire.PollRequest{})
 	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.WriteResponse, error)) {
-		to.noteTie(wr, own, floor)
+		to.noteTie(wr, tied, floor)
 		queued, err := replica.NewWrite(encoded, date, func(outcome *wire.Outcome, err error) {
 			if err != nil {
 				reply(nil, err)
