@@ -65,6 +65,9 @@ func (n *node) supervise(process *supervise.Process) {
 			return
 		}
 	}
+	if n.wasReplaced(process) {
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.process != process || n.retired.Load() {

@@ -11,6 +11,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/supervise"
 )
 
 // repairAfter is how long a node must be silent to lose its place. Repair is on only while the rig wants one.
@@ -53,6 +54,27 @@ var placeGone = regexp.MustCompile(`\npicket: .*(is retired|has lost the place t
 func (n *node) foundPlaceGone() bool {
 	log, err := os.ReadFile(cluster.LogFile(n.dir, n.ProcessName()))
 	return err == nil && placeGone.Match(log)
+}
+
+// placeTaken ends the log of a node that finds a spare in its place.
+var placeTaken = regexp.MustCompile(`([\w-]+) has taken the place of .*\n$`)
+
+// wasReplaced reports whether the node's process has exited because the controller gave its place to a spare.
+// The node may hear of that before the rig does. Asking the cluster brings cluster.json up to date, which the rig follows.
+func (n *node) wasReplaced(process *supervise.Process) bool {
+	n.mu.Lock()
+	isCurrent, path := n.process == process, cluster.LogFile(n.dir, n.ProcessName())
+	n.mu.Unlock()
+	if !isCurrent {
+		return false
+	}
+	log, err := os.ReadFile(path)
+	said := placeTaken.FindSubmatch(log[max(0, len(log)-1024):])
+	if err != nil || said == nil {
+		return false
+	}
+	latest, err := cluster.LoadLatest(n.rig.ctx, n.rig.picket.Dir)
+	return err == nil && slices.Contains(latest.Spent, string(said[1]))
 }
 
 // become makes a spare's process the node's.
