@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/operator"
@@ -198,21 +199,7 @@ func TestFinalizeSuspectsOnlyTheEndsThatAreOlderThanTheHistory(t *testing.T) {
 		c, s := startSite(t, rig.Options{Options: forgetful, Founder: founder})
 		s.put(doc("staged", "The reserve"))
 		stage(t, c, "shelf")
-		o, err := operator.Open(t.Context(), c.Dir, io.Discard)
-		require.NoError(t, err)
-		defer o.Close()
-		staged, err := o.Fence(t.Context(), token.Permissions)
-		require.NoError(t, err)
-		rig.Eventually(t, "the history is trimmed", func() bool {
-			s.permit(fmt.Sprint("folder:other viewer user:", time.Now().UnixNano()))
-			now, err := o.Stores[token.Permissions].Get(t.Context(), &wire.GetRequest{})
-			return err == nil && now.Position.KeptAfter >= staged.Revision
-		})
-		mustRun(t, "settings", "--dir", c.Dir, "--history-keep", "1h")
-		rig.Eventually(t, "the store keeps its history", func() bool {
-			now, err := o.Stores[token.Permissions].Get(t.Context(), &wire.GetRequest{})
-			return err == nil && now.Position.HistoryKeepMs == uint64(time.Hour.Milliseconds())
-		})
+		forgetHistory(t, c, s)
 		s.permitUntil("folder:later viewer user:dora", time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
 
 		said := mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
@@ -224,6 +211,61 @@ func TestFinalizeSuspectsOnlyTheEndsThatAreOlderThanTheHistory(t *testing.T) {
 		s.sees("carl", "staged", !wasUpgraded)
 		require.Equal(t, wasUpgraded, strings.Contains(said, untracedNotice))
 	}
+}
+
+// A person moves one document after another out of Carl's ended job, while the upgrade is finalized. A move during finalize
+// may be judged by either release. But none is lost, each later one keeps Carl out, and one lift lets him in to all.
+func TestMovesByHandDuringFinalize(t *testing.T) {
+	t.Parallel()
+	forgetful := releaseShape
+	forgetful.Settings.HistoryKeep = time.Second
+	c, s := startSite(t, rig.Options{Options: forgetful, Founder: rig.BinaryBehind(t)})
+	const count, afterwards = 300, 20
+	ids := each(count, "d%03d")
+	var documents []*pb.Document
+	for _, id := range ids {
+		documents = append(documents, doc(id, id))
+	}
+	s.put(documents...)
+	s.permit(each(count, "doc:d%03d parent folder:shelf")...)
+	stage(t, c, "shelf")
+	forgetHistory(t, c, s)
+
+	moves := each(count, "doc:d%03d parent folder:open")
+	finalized := make(chan error, 1)
+	go func() { finalized <- errorOf(rig.Run(t, "upgrade", "finalize", "--dir", c.Dir)) }()
+	moved := 0
+	for ; len(finalized) == 0 && moved < count-afterwards; moved++ {
+		s.permit(moves[moved])
+	}
+	require.NoError(t, <-finalized)
+	s.permit(moves[moved:]...)
+	c.WaitReady()
+
+	require.Equal(t, ids, s.texts("dora"))
+	require.Empty(t, s.texts("ben"))
+	require.Subset(t, ids[:moved], s.texts("carl"))
+	mustRun(t, "lift", "--dir", c.Dir, "folder:job")
+	require.Equal(t, ids, s.texts("carl"))
+}
+
+// forgetHistory waits until a cluster with a short history has trimmed every write so far. Then it has all later ones kept.
+func forgetHistory(t *testing.T, c *rig.Cluster, s session) {
+	o, err := operator.Open(t.Context(), c.Dir, io.Discard)
+	require.NoError(t, err)
+	defer o.Close()
+	staged, err := o.Fence(t.Context(), token.Permissions)
+	require.NoError(t, err)
+	rig.Eventually(t, "the history is trimmed", func() bool {
+		s.permit(fmt.Sprint("folder:other viewer user:", time.Now().UnixNano()))
+		now, err := o.Stores[token.Permissions].Get(t.Context(), &wire.GetRequest{})
+		return err == nil && now.Position.KeptAfter >= staged.Revision
+	})
+	mustRun(t, "settings", "--dir", c.Dir, "--history-keep", "1h")
+	rig.Eventually(t, "the store keeps its history", func() bool {
+		now, err := o.Stores[token.Permissions].Get(t.Context(), &wire.GetRequest{})
+		return err == nil && now.Position.HistoryKeepMs == uint64(time.Hour.Milliseconds())
+	})
 }
 
 const untracedNotice = "gains nothing by a move"
