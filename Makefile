@@ -8,7 +8,7 @@ PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
 SCRIPTS := faults journal/index.py internal/lab/imports peers
 # The tests of these packages compute for long, and need no quick answers. So CI runs them at a low priority.
-COMPUTING := backup base/admission consistency/mirror controller index/shard index/vector/... ingest/importer lab/sim store/permissions text/fingerprint text/keyword
+COMPUTING := backup base/admission consistency/mirror controller index/shard index/vector/... ingest/importer lab/sim store/permissions
 CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node store store/feed store/raftlog store/replica text/embed/endpoint \
 	gateway gateway/audit gateway/credential gateway/lanes gateway/read/... gateway/sockets gateway/write \
 	index index/access index/blobstore index/names index/pages index/segment/... index/sets

@@ -345,6 +345,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Faults that the mends themselves brought](bugs-last-hour.md)
 - [Bugs in the stores](bugs-store.md)
 - [The chaos checker](chaos-checker.md)
+- [CI runs what computes beside what waits](ci-runs-side-by-side.md)
 - [Fault runs, and a second checker for search by words](fault-runs.md)
 - [One checker, with the operator as a fault](one-checker.md)
 - [The race detector](race-detector.md)

@@ -38,4 +38,4 @@ The list of unsteady scripts excused any outcome of 43 of the 77, even a crash b
 ## Time
 
 The downloads of Python and SeaweedFS and the race detector's builds have moved to the first stage, where nothing depends on a clock. With 16 cores or more, the race detector's cluster runs beside the other steps that mostly wait.
-Neither gain was measured alone. The run prints each step's time at its end. More clusters at once in `e2e` would gain most, and was rejected: load is what has made its tests fail.
+Neither gain was measured alone. [The order has since changed](ci-runs-side-by-side.md). The run prints each step's time at its end. More clusters at once in `e2e` would gain most, and was rejected: load is what has made its tests fail.
