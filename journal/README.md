@@ -110,6 +110,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Who ends a feed's suspension of a user with several names?](suspensions-across-names.md)
 - [Which documents a sync may withdraw](syncing-documents.md)
 - [Ticks on slow disks](ticks-on-slow-disks.md)
+- [Upgrades to 0.4.0, and a gateway's notice](upgrades-to-0.4.0.md)
 - [What a revocation waits for](write-path.md)
 
 ## Feeds and moves
