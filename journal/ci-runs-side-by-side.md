@@ -50,6 +50,8 @@ The same packages run as before, with the same seeds. No gain was measured alone
 
 - The chart's upgrade was tested with a delay of 1 s, though a call to an old address takes 3 s. It now has the 5 s that the values ask for, counted from when the controller has published the address.
 - `TestAnEmptyReplicaStartsFromAPeersSegments` waited until a segment was saved, but a peer offers it a step later. It now waits for the offer.
-- The two chaos runs of `make test` go on past their time until their floors are met. Their share of answered calls is still counted over the planned time.
 
-None of these three was seen to fail. They were found by reading.
+Neither was seen to fail. They were found by reading.
+
+**A wrong guess.** I had the two chaos runs of `make test` go on until their floors were met. But the scores of words are hardly ever judged while documents change:
+after 47 s of load there were 5 observations, as after 16 s. The rest come from the phases that follow, so that was taken back.

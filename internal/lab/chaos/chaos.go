@@ -51,8 +51,6 @@ type Options struct {
 	Documents       int
 	Queries, Writes float64
 	ClockSlack      time.Duration
-	// Floors keeps the load and the faults going past Duration, until each of these rules has had more observations.
-	Floors map[check.Rule]int64
 
 	// Record is the file to write, which must not exist.
 	Record string
@@ -131,7 +129,7 @@ func Run(ctx context.Context, o Options) (*check.Report, error) {
 		ClockSlack: o.ClockSlack, HistoryKeep: historyKeep, Faults: o.faults(), OutsideFaults: !o.ownCluster(),
 		Upgrades: o.UpgradeFrom != "",
 	}
-	r := &run{Options: o, terms: terms, report: checker.Report(), recorder: history.NewRecorder(file, terms, narrate(o.Out, checker))}
+	r := &run{Options: o, terms: terms, recorder: history.NewRecorder(file, terms, narrate(o.Out, checker))}
 	err = r.recorder.Close(r.drive(ctx))
 	return checker.Report(), errors.Join(err, file.Close())
 }

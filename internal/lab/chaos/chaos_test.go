@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -54,12 +52,11 @@ func small(t *testing.T, binary string) Options {
 func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	o := small(t, build(t, ""))
 	o.Shape.Copies = 1
-	o.Floors = map[check.Rule]int64{check.Fresh: 30, check.Allowed: 30, check.Full: 30, check.KeyEnds: 30, check.KeyScope: 30, check.Explains: 30}
 	report, err := Run(t.Context(), o)
 	require.NoError(t, err)
 	fmt.Fprintln(o.Out, report)
 	require.NoError(t, report.Err())
-	for _, rule := range append(slices.Collect(maps.Keys(o.Floors)), check.InTrail) { // the last audit tests that one
+	for _, rule := range []check.Rule{check.Fresh, check.Allowed, check.Full, check.KeyEnds, check.KeyScope, check.InTrail, check.Explains} {
 		tested, _ := report.Count(rule)
 		require.Greater(t, tested, int64(30), "too little was seen of %q", rule)
 	}

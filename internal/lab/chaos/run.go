@@ -12,7 +12,6 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/lab/chaos/check"
 	"larkmoor.example/picket/internal/lab/chaos/command"
 	"larkmoor.example/picket/internal/lab/chaos/faults"
 	"larkmoor.example/picket/internal/lab/chaos/history"
@@ -33,7 +32,6 @@ type run struct {
 	Options
 	terms    history.Terms
 	recorder *history.Recorder
-	report   *check.Report
 
 	ctx     context.Context
 	abandon context.CancelCauseFunc
@@ -125,13 +123,12 @@ func (r *run) loadAndBreak(duration time.Duration, kinds []string) {
 	r.phase("the first load", 0, r.populate)
 	r.phase("indexing the first load", 0, r.catchUp)
 	r.phase("the load and the wait for its outcomes", duration, func() error {
-		end := time.Now().Add(duration)
-		busy, cancel := r.loadContext(end)
+		busy, cancel := context.WithTimeout(r.ctx, duration)
 		defer cancel()
 		healed := make(chan struct{})
 		go func() {
 			defer close(healed)
-			if err := r.inject(busy, end, kinds); err != nil {
+			if err := r.inject(busy, kinds); err != nil {
 				r.abandon(err)
 			}
 		}()
@@ -148,26 +145,11 @@ func (r *run) loadAndBreak(duration time.Duration, kinds []string) {
 	}
 }
 
-// loadContext ends once its planned end has passed and the floors are met.
-func (r *run) loadContext(plannedEnd time.Time) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(r.ctx)
-	go func() {
-		defer cancel()
-		clock.Sleep(ctx, time.Until(plannedEnd))
-		for rule, floor := range r.Floors {
-			for tested, _ := r.report.Count(rule); tested <= floor && ctx.Err() == nil; tested, _ = r.report.Count(rule) {
-				clock.Sleep(ctx, 100*time.Millisecond)
-			}
-		}
-	}()
-	return ctx, cancel
-}
-
 // inject breaks the cluster until ctx ends, and then waits for it to catch up.
-func (r *run) inject(ctx context.Context, plannedEnd time.Time, kinds []string) error {
+func (r *run) inject(ctx context.Context, kinds []string) error {
 	if r.rig == nil {
 		<-ctx.Done()
-	} else if err := r.rig.Run(ctx, plannedEnd, r.Seed, r.Gap, kinds); err != nil {
+	} else if err := r.rig.Run(ctx, r.Seed, r.Gap, kinds); err != nil {
 		return err
 	}
 	return r.catchUp()

@@ -12,12 +12,11 @@ import (
 func TestSearchesByWordsAreRightWithLongVectors(t *testing.T) {
 	o := small(t, build(t, ""))
 	o.Shape.Settings.Embedding.Dimensions, o.Faults, o.Duration = 384, []string{"kill", "partition"}, 15*time.Second
-	o.Floors = map[check.Rule]int64{check.WordScores: 10, check.BestMatches: 10}
 	report, err := Run(t.Context(), o)
 	require.NoError(t, err)
 	require.NoError(t, report.Err())
-	for rule, floor := range o.Floors {
+	for _, rule := range []check.Rule{check.WordScores, check.BestMatches} {
 		tested, _ := report.Count(rule)
-		require.Greater(t, tested, floor, "too little was seen of %q", rule)
+		require.Greater(t, tested, int64(10), "too little was seen of %q", rule)
 	}
 }

@@ -62,10 +62,11 @@ type backup struct {
 
 // backUp replaces the latest backup. It leaves the last writes of a run out of any, so that a restore lacks some.
 func (t *turn) backUp() error {
+	end, _ := t.ctx.Deadline()
 	switch {
 	case t.backup == nil:
 		return t.insistOnBackup()
-	case time.Until(t.plannedEnd) > 2*t.gap:
+	case time.Until(end) > 2*t.gap:
 		_ = t.tryBackup() // a fault may fail it
 	}
 	return nil

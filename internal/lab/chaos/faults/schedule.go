@@ -25,7 +25,6 @@ type schedule struct {
 	// shards and firstCopies count the shards and the serving copies that the cluster began with.
 	shards, firstCopies int
 	rotations           int
-	plannedEnd          time.Time
 
 	mu        sync.Mutex
 	claimed   map[*node]bool
@@ -66,10 +65,8 @@ type plan struct {
 // the last, or later if its nodes are busy. Every kind is dealt before any is
 // dealt again. Meanwhile the operator does each of the named jobs again and
 // again. On return every fault is undone, and every job finished.
-// The context must not end before plannedEnd, unless the run is abandoned.
-func (r *Rig) Run(ctx context.Context, plannedEnd time.Time, seed uint64, gap time.Duration, only []string) error {
+func (r *Rig) Run(ctx context.Context, seed uint64, gap time.Duration, only []string) error {
 	s := newSchedule(r, gap)
-	s.plannedEnd = plannedEnd
 	var working sync.WaitGroup
 	defer working.Wait()
 	for i, j := range jobs {
