@@ -72,7 +72,6 @@ type Listen struct{ Nodes, API, Metrics string }
 // directory is the one of its name there, and it writes nothing to dir. join has addresses at which to ask for the
 // membership, beside those in dir.
 func Run(ctx context.Context, dir, data, name string, listen Listen, join []string, wall clock.Clock, log *slog.Logger) error {
-	sampleHeapRarely()
 	for {
 		if err := runAs(ctx, dir, data, name, listen, join, wall, log); !errors.Is(err, errPlaced) {
 			return err

@@ -6,12 +6,10 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -74,14 +72,6 @@ func appendUsage(status []byte) []byte {
 func (p *process) appendRetention(status []byte) []byte {
 	asked, _ := (&wire.NodeStatus{Retention: p.live.Config().Settings.Retention().Wire()}).MarshalVT()
 	return slices.Concat(status, asked)
-}
-
-// sampleHeapRarely makes heap profiles 16 times as coarse as Go's, which still shows what fills a node. Each sample walks
-// a stack, and at Go's rate that is over 1% of a gateway's time.
-func sampleHeapRarely() {
-	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
-		runtime.MemProfileRate = 8 << 20
-	}
 }
 
 // leastGarbage returns how much a node may allocate between collections, however small its heap is. A gateway's
