@@ -295,6 +295,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Small tables for what most users see, and why a node was slower than its benchmark](popular-tables.md)
 - [A gateway's processors, and the cost of a reissue](processors-of-a-gateway.md)
 - [The rest of the tail at full size](tail-at-full-size.md)
+- [What is left of the churn's cost: two small gains, and a miss](what-is-left-of-the-churn.md)
 - [What the rules of 0.4.0 cost a search and a revocation](what-the-rules-cost.md)
 - [Where a search's time goes at full size](where-the-time-goes.md)
 - [Wide searches at the gateway](wide-searches.md)
