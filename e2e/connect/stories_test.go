@@ -47,6 +47,7 @@ var stories = []struct {
 	{"APurgeReachesTheCopy", aPurgeReachesTheCopy},
 	{"OnlyTheConnectorOpensItsRules", onlyTheConnectorOpensItsRules},
 	{"AnExportServesNothingUntilItIsConnected", anExportServesNothingUntilItIsConnected},
+	{"AnotherDomainEntersOnlyByAFreshTrust", anotherDomainEntersOnlyByAFreshTrust},
 }
 
 const (
@@ -602,4 +603,38 @@ func anExportServesNothingUntilItIsConnected(s *site, c company) {
 	}
 	s.picket("import", file)
 	require.Empty(t, s.served("ana", "a.txt"))
+}
+
+// Zed's domain has no server here, so the test writes the rows that its directory would, and they never lag.
+func anotherDomainEntersOnlyByAFreshTrust(s *site, _ company) {
+	const other = "S-1-5-21-7-8-9"
+	t, req := s.t, &picketv1.WritePermissionsRequest{Source: connect.RuleSource}
+	for group, member := range map[string]string{connect.Everyone: connect.Principal(other), connect.Principal(other): "user:zed"} {
+		row := &picketv1.Relationship{Object: group, Relation: "member", Subject: member}
+		req.Changes = append(req.Changes, &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: row}})
+	}
+	_, err := s.client.WritePermissions(t.Context(), req)
+	require.NoError(t, err)
+	s.write("a.txt", letter, everyoneReads)
+	s.pass()
+	require.Equal(t, letter, s.served("ana", "a.txt"))
+	require.Empty(t, s.served("zed", "a.txt"))
+
+	endTrust := s.domain.Trust(other)
+	s.readDirectory()
+	require.Equal(t, letter, s.served("zed", "a.txt"))
+	sambatest.OutwaitLease(t, s.client, "staff", func(flags ...string) ([]byte, error) {
+		out, err := s.directoryCommand(append(flags, "--once")...).CombinedOutput()
+		if err != nil {
+			err = fmt.Errorf("%w: %s", err, out)
+		}
+		return out, err
+	})
+	require.Empty(t, s.served("zed", "a.txt"))
+	s.readDirectory()
+	require.Equal(t, letter, s.served("zed", "a.txt"))
+
+	endTrust()
+	s.readDirectory()
+	require.Empty(t, s.served("zed", "a.txt"))
 }

@@ -21,9 +21,12 @@ type Source interface {
 	// Pass reads the source, and makes the cluster agree with it. It writes what closes before what opens, and may be
 	// killed at any point. It returns no error only if all that it could not read is closed, and listed in the report.
 	Pass(ctx context.Context) (*Report, error)
-	// Leased returns the group that is a member of the source's Lease for as long as the source is fresh.
-	Leased() string
+	// Leased returns the memberships that hold for as long as the source is fresh. The first is of its Lease.
+	Leased() []Membership
 }
+
+// A Membership is of one group in another.
+type Membership struct{ Group, Member string }
 
 // Config is what every kind of source is given.
 type Config struct {

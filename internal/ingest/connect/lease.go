@@ -13,7 +13,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-// All that a source grants passes through one membership, whose end each whole pass postpones. Every search compares that
+// All that a source grants passes through a leased membership, whose end each whole pass postpones. Every search compares that
 // end with its own time, so a source that lags serves nothing, whatever has become of its connector.
 
 // NotePrefix begins the name of the source that owns a lease and its Note. A connected source's own name follows.
@@ -29,19 +29,22 @@ type Note struct {
 	Until  time.Time `json:"until"`
 }
 
-func renew(ctx context.Context, config Config, leased string, readAt time.Time) error {
+func renew(ctx context.Context, config Config, leased []Membership, readAt time.Time) error {
 	until := readAt.Add(config.MaxLag)
 	note, _ := json.Marshal(Note{Format: 1, Kind: config.URL.Scheme, ReadAt: readAt.UTC(), Until: until.UTC()}) // these types always encode
-	row := &picketv1.Relationship{Object: Lease(config.Name), Relation: "member", Subject: leased, Until: timestamppb.New(until)}
+	var changes []*picketv1.PermissionChange
+	for _, m := range leased {
+		row := &picketv1.Relationship{Object: m.Group, Relation: "member", Subject: m.Member, Until: timestamppb.New(until)}
+		changes = append(changes, &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: row}})
+	}
 	resp, err := Patiently(ctx, config.Cluster.WritePermissions, &picketv1.WritePermissionsRequest{
-		Changes:   []*picketv1.PermissionChange{{Change: &picketv1.PermissionChange_Add{Add: row}}},
-		RequestId: rand.Text(), AllowUnknown: true, Source: NotePrefix + config.Name, Authoritative: true, SourceNote: note,
+		Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: NotePrefix + config.Name, Authoritative: true, SourceNote: note,
 	})
 	if err != nil {
 		return fmt.Errorf("renewing the source's lease: %w", err)
 	}
-	if len(resp.GetHeld()) > 0 {
-		return fmt.Errorf("somebody has revoked or ended the source's lease; to serve it again, run picket lift %s", row.Object)
+	if held := resp.GetHeld(); len(held) > 0 {
+		return fmt.Errorf("somebody has revoked or ended the source's lease; to serve it again, run picket lift %s", held[0].GetChange().GetAdd().GetObject())
 	}
 	return nil
 }

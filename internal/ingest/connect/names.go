@@ -16,8 +16,9 @@ func Principal(sid string) string { return keys.SIDGroupPrefix + sid }
 // it is in no login there (MS-KILE 3.3.5.7.3). Nor has any SID of a domain that no other trusts.
 func Abroad(sid string) string { return Principal("abroad:" + sid) }
 
-// Trusted returns the enabled accounts of the other domains that may log in to every server of a domain.
-func Trusted(domainSID string) string { return Principal("trusted:" + domainSID) }
+// Trusted returns the enabled accounts of the other domains that may log in to every server of a domain,
+// for as long as that domain's own directory is fresh.
+func Trusted(domainSID string) string { return keys.TrustedGroupPrefix + domainSID }
 
 // History returns those of a domain who have an earlier SID in their history. A trust may filter it (MS-PAC 4.1.2.2),
 // so that grants only at the same domain's servers. It brings the earlier SID's denies everywhere.

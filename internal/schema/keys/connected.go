@@ -13,6 +13,8 @@ const (
 	ConnectGroupPrefix = ConnectorsPrefix + ":"
 	// SIDGroupPrefix and a SID are the group that stands for that account, group or domain.
 	SIDGroupPrefix = ConnectorsPrefix + "-sid:"
+	// TrustedGroupPrefix and a domain's SID are the group of the other domains' accounts that its servers admit.
+	TrustedGroupPrefix = SIDGroupPrefix + "trusted:"
 )
 
 // IsConnectorsGroup leaves out a file server's own groups, which people fill, and a directory's records of names, which grant nothing.
@@ -25,10 +27,10 @@ func IsConnectorsGroup(group []byte) bool {
 	return !bytes.HasPrefix(own, []byte("local:")) && !bytes.HasPrefix(own, []byte("user:"))
 }
 
-// IsLease reports whether a group is some source's lease.
-func IsLease(group string) bool {
+// IsLeased reports whether a group's one membership ends when its source lags.
+func IsLeased(group string) bool {
 	source, isOwn := strings.CutPrefix(group, ConnectGroupPrefix)
-	return isOwn && !strings.Contains(source, ":")
+	return isOwn && !strings.Contains(source, ":") || strings.HasPrefix(group, TrustedGroupPrefix)
 }
 
 // IsGate reports whether a share says its rules so: it requires its lease, and requires or blocks groups of a descriptor's SIDs.

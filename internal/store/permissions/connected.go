@@ -2,11 +2,13 @@ package permissions
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -26,6 +28,10 @@ var connectedKey = keys.Derived.Key("Connected1")
 
 // retiredNote is the note of a source whose gates people may remove.
 const retiredNote = "{}"
+
+func retiresSource(req *picketv1.WritePermissionsRequest) bool {
+	return isConnectorsSource(req.Source) && string(req.SourceNote) == retiredNote
+}
 
 func (w *writer) guardsConnectors() bool { return w.tx.Protocol() >= wire.RulesProtocol }
 
@@ -50,7 +56,7 @@ func (w *writer) overrulesConnector(before, after *slot) bool {
 	case keys.MemberOf:
 		return after.grants() && !before.grants() && !w.liftsForConnector(before, after)
 	case keys.MemberEnd:
-		return isWeaker && keys.IsLease(string(f.Target)) && !w.liftsForConnector(before, after)
+		return isWeaker && keys.IsLeased(string(f.Target)) && !w.liftsForConnector(before, after)
 	default:
 		return isWeaker && w.isGate(f.Name(), f.Relation, string(f.Target))
 	}
@@ -79,6 +85,11 @@ func shareOf(object string) string {
 	return root
 }
 
+func folderByPath(object string) string {
+	_, id, _ := strings.Cut(object, ":")
+	return "folder:" + path.Dir(id)
+}
+
 func (w *writer) isGate(object string, relation keys.Relation, group string) bool {
 	share := shareOf(object)
 	if !keys.IsGate(share, relation, group) || !w.guardsConnectors() {
@@ -94,7 +105,7 @@ func (w *writer) isGate(object string, relation keys.Relation, group string) boo
 // A connector's membership that anybody else ends stays walls-only. The source still has the member in the group, and
 // goes on refusing them what it denies that group. See journal/a-revoked-member-is-still-denied.md.
 func (w *writer) spareConnected(before, after *slot) *slot {
-	isMembership := before.fact.Relation == keys.MemberOf
+	isMembership := before.fact.Relation == keys.MemberOf && keys.IsConnectorsGroup(before.fact.Target)
 	switch {
 	case isMembership && before.has(keys.ConnectSource) && !after.present && !w.isConnector() && w.guardsConnectors():
 		after.put(nil, keys.ConnectSource)
@@ -112,7 +123,7 @@ func (w *writer) spareConnected(before, after *slot) *slot {
 // It gets all of them, since a folder that is not the share's may leave in turn. The share's own import places by path.
 func (w *writer) keepGates(object string, from, to *folder, source string) {
 	share := shareOf(object)
-	isOwnImport := (source == share || source == keys.FolderSource) && !w.req.Lift
+	isOwnImport := (source == share || source == keys.FolderSource) && !w.req.Lift && (to == nil || to.name == folderByPath(object))
 	if from == nil || from == to || isOwnImport || !w.guardsConnectors() || !w.known(keys.ConnectGroupPrefix+share) {
 		return
 	}
@@ -145,6 +156,10 @@ func (w *writer) disarmOlderMembers() {
 	if !w.isConnector() || !w.guardsConnectors() || w.has(connectedKey) {
 		return
 	}
+	w.set(connectedKey, nil)
+	if !w.hasPrefix(keys.Seen.Key(keys.ConnectorsPrefix)) { // no fact has ever named such a group
+		return
+	}
 	var found [][]byte
 	w.scan(keys.Principals.Key(""), func(key, value []byte) {
 		if !bytes.Contains(key, []byte(keys.ConnectorsPrefix)) {
@@ -162,5 +177,4 @@ func (w *writer) disarmOlderMembers() {
 			w.store(before, after)
 		}
 	}
-	w.set(connectedKey, nil)
 }

@@ -84,6 +84,9 @@ func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.Write
 	if req.Authoritative && !cmd.MayLift {
 		return errNoRight("an authoritative load")
 	}
+	if retiresSource(req) && !cmd.MayLift && tx.Protocol() >= wire.RulesProtocol {
+		return errNoRight("retiring a connected source")
+	}
 	return nil
 }
 

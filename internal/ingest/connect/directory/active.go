@@ -104,7 +104,8 @@ func (d *domain) addTrust(e *ldap.Entry) {
 	attributes, areShown := number(e, "trustAttributes")
 	other := sidText(e.GetEqualFoldAttributeValue("securityIdentifier"))
 	if direction&outbound != 0 && areShown && attributes&crossOrganization == 0 && other != "" {
-		d.link(connect.Trusted(d.domain), connect.Principal(other), false)
+		d.link(connect.Own(d.Name, trustedName), connect.Principal(other), false)
+		d.hasTrusts = true
 	}
 }
 

@@ -54,8 +54,14 @@ func New(config connect.Config, options Options) (*Source, error) {
 	return &Source{config: config, cluster: config.Cluster, read: server.read, batch: batch, ended: time.Now()}, nil
 }
 
-// Leased returns the group of the enabled accounts.
-func (s *Source) Leased() string { return s.wanted.accounts }
+// Leased has the enabled accounts, and the domains that this one trusts, whose own directories may stay fresh while it lags.
+func (s *Source) Leased() []connect.Membership {
+	leased := []connect.Membership{{Group: connect.Lease(s.config.Name), Member: s.wanted.accounts}}
+	if trust := s.wanted.leasedTrust(); s.wanted.read.hasTrusts {
+		leased = append(leased, connect.Membership{Group: trust.group, Member: trust.member})
+	}
+	return leased
+}
 
 // refresh reads the directory.
 func (s *Source) refresh(ctx context.Context) error {

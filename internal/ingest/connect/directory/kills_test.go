@@ -97,7 +97,7 @@ func TestAPassMayBeKilledAtAnyWrite(t *testing.T) {
 			for pair, isServed := range served() {
 				require.Equal(t, allowed[pair], isServed, "seed %d, night %d: %v", seed, night, pair)
 			}
-			require.Equal(t, connect.Principal(testDomain), s.source.Leased())
+			require.Equal(t, []connect.Membership{{Group: connect.Lease("staff"), Member: connect.Principal(testDomain)}}, s.source.Leased())
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -210,4 +211,45 @@ func TestASuspectedMovesGateOutlastsItsQuestion(t *testing.T) {
 		}))
 		require.Empty(t, s.readers(), isProvisional)
 	}
+}
+
+// A feed of the share's name moves the file to a folder within the share, which a person then takes out.
+func TestOnlyAPlacementByPathShedsNoGate(t *testing.T) {
+	for _, source := range []string{"files", keys.FolderSource} {
+		s := newSite(t).addShare()
+		s.write(source, rule("doc:files/b", "parent", "folder:files"))
+		s.write("", rule("folder:elsewhere", "viewer", "user:stranger"), rule("folder:elsewhere", "parent", "folder:files"))
+		s.write(source, rule("doc:files/b", "parent", "folder:elsewhere"))
+		require.NoError(t, s.try(from(""), revocation("folder:elsewhere", "parent", "folder:files")))
+		require.False(t, s.reads("stranger", "files/b"), source)
+	}
+}
+
+func TestRetiringASourceNeedsTheScopeLift(t *testing.T) {
+	s := newSite(t).addShare()
+	s.store.NoLift = true
+	require.ErrorContains(t, s.try(&picketv1.WritePermissionsRequest{Source: connect.NotePrefix + "files", SourceNote: []byte("{}")}), "scope lift")
+	s.store.NoLift = false
+	require.ErrorContains(t, s.try(from(""), revocation("folder:files", "requires", allowGate)), "only picket connect")
+}
+
+func TestAnOlderFeedOfTheConnectorsNameKeepsItsOwnGroups(t *testing.T) {
+	s := newSite(t)
+	s.store.Protocol = wire.RulesProtocol - 1
+	s.write(connect.RuleSource, rule("group:temps", "member", "user:ben"))
+	s.write("", rule("doc:own", "viewer", "user:ben"), rule("doc:own", "blocked", "group:temps"))
+	s.store.Protocol = wire.RulesProtocol
+	require.NoError(t, s.try(from(""), revocation("group:temps", "member", "user:ben")))
+	require.True(t, s.reads("ben", "own"))
+}
+
+func TestAConnectorsFirstWriteReadsNobodysGroups(t *testing.T) {
+	s := newSite(t)
+	const members = 500
+	for i := range members {
+		s.write("", rule("group:staff", "member", fmt.Sprint("user:", i)))
+	}
+	s.store.Reads = 0
+	s.write(connect.RuleSource, rule(allowGate, "member", sid("claims")))
+	require.Less(t, s.store.Reads, members)
 }

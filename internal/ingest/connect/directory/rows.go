@@ -52,6 +52,8 @@ const (
 	ownPrefix = keys.ConnectGroupPrefix
 	// These begin a source's own names for a plain directory's entries, and for its settings.
 	uuidPrefix, scopePrefix = "id:", "scope:"
+	// trustedName is that of the source's own group of the domains that its domain trusts.
+	trustedName = "trusted"
 )
 
 // wanted is what the cluster should have for a reading, at a time.
@@ -106,6 +108,11 @@ func (w *wanted) mark() row {
 	return row{connect.DomainMark(w.read.domain), connect.Own(w.source, "domain")}
 }
 
+// leasedTrust is written with the lease, and by no pass.
+func (w *wanted) leasedTrust() row {
+	return row{connect.Trusted(w.read.domain), connect.Own(w.source, trustedName)}
+}
+
 // scope says by which settings the source was read.
 func (w *wanted) scope() row {
 	hash := sha256.Sum256([]byte(w.read.settings))
@@ -148,14 +155,15 @@ func (w *wanted) holdsAt(now time.Time) bool { return w.until.IsZero() || now.Be
 func (w *wanted) owns(r row) bool {
 	own := connect.Own(w.source, "")
 	switch {
+	case strings.HasPrefix(r.group, keys.TrustedGroupPrefix):
+		return false
 	case strings.HasPrefix(r.group, ownPrefix):
 		return strings.HasPrefix(r.group, own)
 	case strings.HasPrefix(r.member, ownPrefix):
 		return strings.HasPrefix(r.member, own) || r.member == connect.Lease(w.source)
 	}
 	domain := w.read.domain
-	return domain != "" && (r.group == w.accounts || r.group == connect.Trusted(domain) ||
-		strings.HasPrefix(r.group, w.accounts+"-") || strings.HasPrefix(r.group, connect.Abroad(domain+"-")))
+	return domain != "" && (r.group == w.accounts || strings.HasPrefix(r.group, w.accounts+"-") || strings.HasPrefix(r.group, connect.Abroad(domain+"-")))
 }
 
 func (w *wanted) describe(report *connect.Report) {

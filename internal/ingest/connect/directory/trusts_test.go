@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/go-ldap/ldap/v3"
 	"github.com/stretchr/testify/require"
@@ -80,4 +81,32 @@ func TestALoginAcrossATrustLacksDomainLocalGroupsAndSIDHistory(t *testing.T) {
 		read(trust, attributes{})
 		require.False(t, isGranted(connect.Trusted(oldDomain)) || isGranted(connect.Abroad(global)), name)
 	}
+}
+
+// The server's domain may have ended its trust since its directory was last read. Ana's own directory is fresh.
+func TestATrustEndsWithTheLeaseOfTheDirectoryThatHasIt(t *testing.T) {
+	const servers, anas = "S-1-5-21-0-0-1", "S-1-5-21-0-0-2"
+	s := newSite(t)
+	readServers := func() {
+		s.config.MaxLag = time.Hour
+		s.readEntries("servers", servers, attributes{"securityIdentifier": rawSID(2), "trustDirection": {"2"}, "trustAttributes": {"0"}})
+	}
+	readsAfter := func(wait time.Duration) bool {
+		return s.store.Rules().Reads("user:ana", "doc:a", time.Now().Add(wait).UnixMicro())
+	}
+	s.config.MaxLag = 3 * time.Hour
+	s.readEntries("anas", anas, attributes{
+		"objectSid": rawSID(2, 1), "name": {"ana"}, "userAccountControl": {"512"}, "accountExpires": {"0"}, "primaryGroupID": {"2"},
+	})
+	s.share("a", connect.Trusted(servers), "")
+	for range 2 {
+		readServers()
+		require.True(t, readsAfter(0))
+		require.False(t, readsAfter(2*time.Hour))
+	}
+	require.Zero(t, s.pass().Counts["removed"])
+
+	forever := rule(connect.Trusted(servers), "member", connect.Own("servers", trustedName))
+	forever.GetAdd().NeverEnds = true
+	require.ErrorContains(t, s.try(from(""), forever), "only picket connect")
 }

@@ -65,7 +65,9 @@ func New(config connect.Config, server Server, options importer.Options) (*Sourc
 }
 
 // Leased implements connect.Source.
-func (s *Source) Leased() string { return connect.Everyone }
+func (s *Source) Leased() []connect.Membership {
+	return []connect.Membership{{Group: connect.Lease(s.Name), Member: connect.Everyone}}
+}
 
 // wants takes style sheets too, since they may hide some of a page's text.
 func (s *Source) wants(name string) bool {
