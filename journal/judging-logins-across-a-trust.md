@@ -18,7 +18,9 @@ The share knows the server's domain and no group's scope. The directory knows th
 
 The last was built, and only a domain that another trusts pays for it. History grants through `history:DOMAIN:SID`, which only that domain's shares name, and is a walls-only member of the earlier SID, so denies hold.
 Each share's top requires the server's domain or `trusted:DOMAIN`, which that domain's directory fills from its outbound trusts that have no selective authentication.
+That membership first had no end, so a trust outlasted its directory's lease while the other domain's stayed fresh. Each renewal now gives both the same end.
+Putting the trusted domains in the lease itself would have kept their accounts in Everyone while their own directory lagged.
 
 What closes more: domains that trust each other only through a third, SID history that a trust does let through, and a server whose own domain isn't connected. All are listed.
 
-The server's domain was read from Samba. Trusts and SID history were tested only with scripted entries, and nothing here has met two real domains.
+The server's domain was read from Samba. So was a trust's record, written to its database by hand. SID history was tested only with scripted entries, and nothing here has met two real domains.

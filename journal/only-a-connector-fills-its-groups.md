@@ -12,11 +12,12 @@ A review found it, and `TestOnlyAConnectorPutsAnybodyInItsGroups` showed the fil
 | Count only rows of the source `connect` when reading | The gateways, the index and the verifier would each need the rule |
 | **Give connectors names of their own, and refuse by the name** | People's `group:sid:` groups and the directory's never meet |
 
-A wrong guess: that the first rule left open only what its page listed. A second reading found five more ways, each with a test that failed.
+A wrong guess: that the first rule left open only what its page listed. A second reading found more ways, each with a test that failed.
 
 | way | now |
 | --- | --- |
 | A key with `lift` gave a file another parent, or none, and so shed its folders' gates. The test of it had set `keep_walls` | The file gets every gate of its old chain |
+| A feed of the share's name moved a file to another folder within the share, which a person then took out. A third reading found this | Only a placement by the file's path brings no gates |
 | A key without `lift`, or a feed, named itself `connect` | A connector has that scope, and loads no files |
 | Ending a lease early made the end a person's, which a revocation then took along. A lift brought the membership back with no end | The end stays |
 | A suspected move gave a file a gate that anybody with `lift` could release, and that the share took for its own | A gate is never provisional |
@@ -27,13 +28,14 @@ It needs no read, but for one of the note when a gate is removed. The share stil
 
 - **Exports.** Refusing one would keep all of a cluster's other permissions from moving. Dropping the members would open people's walls against those groups. So they arrive walls-only, the lease too, and the load warns.
   A share fills a group only when it puts up a gate, and an export brings the gates, so it repeats its groups' members once at each start.
-- **Rows from protocol 7** keep their effect until a connector first writes. That write scans the memberships once, which wasn't timed on millions. A connector refuses a cluster that isn't finalized.
-- **Retiring.** The note `{}` already took a source out of `status`. It now also frees a share's gates.
+- **Rows from protocol 7** keep their effect until a connector first writes. That write scanned 3 million memberships in 0.37 s, with the store in memory. It now scans only if some fact has named a connector's group. A connector refuses a cluster that isn't finalized.
+- **Retiring.** The note `{}` already took a source out of `status`. It now also frees a share's gates, and so needs `lift`.
 
 Two kinds of group are left out: a file server's own, which people must fill, and the directory's records of names, which grant nothing.
 
 The price: a revocation is undone with `picket lift`, and no longer with `picket grant`. A feed with one such row fails.
 A key with `lift` can still pass for a connector by calling the API under its source. Telling them apart would take a scope of its own.
+It gains no access by that: it may retire the source, remove its gates, and grant whatever a directory's group is granted.
 
 **The copy and erasure.** A partly retracted file stays whole in the connector's copy. Only a purge promises erasure, and it retracts the whole document, whose file the next pass empties.
 Another file that repeats its sentences is a document of its own, which the receipt doesn't cover.
