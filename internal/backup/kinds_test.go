@@ -92,7 +92,7 @@ var keyKinds = []struct {
 	{"ModelKey", token.Permissions, keys.ModelKey("m"), onlyReplayed},
 	{"GapsPrefix", token.Versions, keys.GapsPrefix, clustersOwn},
 
-	{"Folders Principals FactPrefix FactKey HoldPrefix ConnectorsPrefix ConnectGroupPrefix SIDGroupPrefix", token.Permissions, keys.FactPrefix("user:u"), fate{true, "listFacts"}},
+	{"Folders Principals FactPrefix FactKey HoldPrefix ConnectorsPrefix ConnectGroupPrefix SIDGroupPrefix TrustedGroupPrefix", token.Permissions, keys.FactPrefix("user:u"), fate{true, "listFacts"}},
 	{"Pinned PinKey", token.Permissions, keys.PinKey(nil), asRecord},
 	{"Seen", token.Permissions, keys.Seen.Key("user:u"), onlyReplayed},
 	{"FrozenKey AllFrozenPrefix LineKey", token.Permissions, keys.AllFrozenPrefix, fate{true, "the store, from the departures that it is given"}},
