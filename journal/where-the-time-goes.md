@@ -157,7 +157,7 @@ The first build showed three faults that no smaller cluster had. They were mende
 
 **A burst got worse.** On the first build, 85% of a measured capacity of 4,259 was answered inside 1 s, and 26% inside 80 ms. On the last, two runs from two drivers gave 21% and 28%, and none inside 80 ms.
 Both still answered 66% and 81% of capacity, but at a median of 1.8 s. Both drivers ran out of their 20,000 sockets, and sent about 200 ms late. So waits had grown, and a plain client answers that with new TLS connections, which cost both ends more.
-The suspects are aad3aab4 and 282bc07d, which came between the builds, and the noisier hosts. The fake clock, which has no connections, gives 92% or more with either regulator, and retractions were as late as searches. That points to the connections, and is unproven.
+The suspects are aad3aab4 and 282bc07d, which came between the builds, and the noisier hosts. The fake clock, which has no connections, gives 92% or more with either regulator, and retractions were as late as searches. That points to the connections, as [a later entry](burst-of-connections.md) bears out on one machine.
 
 **A zone cut off for 35 s,** at 2,000 by words with the Go client. On the last build no search was refused or `partial`, the worst 20 s had a p99 of 189 (120 before the cut), and the slowest revocation took 359 ms.
 Before the permission store was mended the first 20 s had 116, but 4,130 searches were refused in the nine seconds after the zone came back.
