@@ -53,5 +53,6 @@ The same packages run as before, with the same seeds. No gain was measured alone
 
 Neither was seen to fail. They were found by reading.
 
-**A wrong guess.** I had the two chaos runs of `make test` go on until their floors were met. But the scores of words are hardly ever judged while documents change:
-after 47 s of load there were 5 observations, as after 16 s. The rest come from the phases that follow, so that was taken back.
+`TestSearchesByWordsAreRightWithLongVectors` needs more than ten observations of two rules, and had one of each on a single processor.
+I first let a run go on until the checker had counted enough. That was wrong: the checker judges nothing past a call that is still open, and its counts stood still for 40 s.
+Now the load's weigher also asks for one result, and makes up 15 such answers if its time was too short. One processor then gave 15 and 17. It still fails the run's floor of answered searches, which is a promise, and stays.

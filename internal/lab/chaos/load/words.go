@@ -42,6 +42,9 @@ func (l *Load) searchFreshWords(r *rand.Rand, f *file, user string) {
 	l.ask(req, "", l.lastPermissions.Load(), l.lastVersions.Load())
 }
 
+// leastWeighings is how many full answers of weighAfterRevoking every run has.
+const leastWeighings = 15
+
 // weighAfterRevoking has a user with two documents lose one, again and again, and search the other at once. A shard
 // that lags still counts both. With so few documents, the checker can judge every such search.
 func (l *Load) weighAfterRevoking(ctx context.Context) {
@@ -51,8 +54,26 @@ func (l *Load) weighAfterRevoking(ctx context.Context) {
 	loan := relate("doc:"+lent.id, "viewer", "user:"+user)
 	l.permit(add(relate("doc:"+kept.id, "viewer", "user:"+user)))
 	l.put(l.version(r, kept), l.version(r, lent))
+	search := func(limit uint32) *picketv1.SearchRequest {
+		return &picketv1.SearchRequest{
+			User: user, Text: fmt.Sprint("clause 0 ", 1+r.IntN(9)), Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD, Limit: limit,
+		}
+	}
+	full := 0
 	for l.permit(add(loan)); clock.Sleep(ctx, 100*time.Millisecond); l.permit(add(loan)) {
 		l.permit(remove(loan))
-		l.ask(&picketv1.SearchRequest{User: user, Text: fmt.Sprint("clause 0 ", 1+r.IntN(9)), Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD}, "")
+		l.ask(search(0), "")
+		best, _ := l.ask(search(1), "").response.(*picketv1.SearchResponse)
+		if len(best.GetResults()) > 0 && !best.GetPartial() {
+			full++
+		}
+	}
+	// A slow machine gets few rounds into the load's time, so it makes up the rest.
+	for ; full < leastWeighings && l.ctx.Err() == nil; full++ {
+		_ = l.repeatUntil(func() bool { // it fails only if the run has been abandoned
+			req := search(1)
+			req.WaitForIndex, req.RequireComplete = true, true
+			return l.ask(req, "", l.lastPermissions.Load(), l.lastVersions.Load()).Known()
+		})
 	}
 }
