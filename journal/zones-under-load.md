@@ -23,7 +23,7 @@ The client repeats a refused read at another gateway, so a gateway's refusal sho
 
 On four shared cores, the timeline of `zone-and-crash` had a second peak of 260 ms, when the zone's nodes started again. On ten shared cores a silent zone still gave 93 ms, all of it in the seconds after it woke.
 That could have been gateways that turn to stale nodes too soon, or only the rig. So `--node-cores` now gives each node a core of its own, and a gateway two. Both peaks went, with no change to the product.
-[The manual](../docs/operating.md#what-a-lost-zone-costs) has those figures.
+[The manual](../docs/reference/cluster.md#what-a-lost-zone-costs) has those figures.
 
 What is left of a crash is the time in which the store has no majority: the restart, and an election, about 0.4 s. No search fails, but 2% of a window's searches wait for it.
 A lossy zone's 69 ms is, by the constants, the client's way round a stalled gateway: a late round, 15 ms more, a health check, and the search again.

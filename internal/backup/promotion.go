@@ -209,7 +209,7 @@ func isKeptByOwner(head *wire.ArchiveEntry, stopped []string) bool {
 
 // explainGap says what --accept-gap would affirm, and what a standby needs before the gap can be closed.
 func (p *promotion) explainGap() {
-	p.Say("An old cluster that runs on, but can't reach the archive, can't see the fence, so --accept-gap also affirms that it is off. " +
+	p.Say("Pass --accept-gap only once the old cluster is off: one that can't reach the archive never sees the fence, and serves on. " +
 		"If it still runs, picket archive hand-over there leaves no gap.")
 	if p.src.Standby {
 		p.Say("A standby takes no catch-up and no write. Before either, end it with picket restore --dir %s %s --key-file FILE, without --standby.",
