@@ -28,7 +28,9 @@ func runManual(s *site, d *sambatest.Domain) {
 	require.NoError(t, err)
 	defer share.Close()
 	require.NoError(t, share.Mkdir("2026", 0o777))
-	require.NoError(t, share.WriteFile("2026/letter.txt", []byte("There was water in the cellar."), 0o666))
+	const text = "There was water in the cellar."
+	require.NoError(t, share.WriteFile("2026/letter.txt", []byte(text), 0o666))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "letter.txt"), []byte(text), 0o600)) // the copy that the page reinstates
 	for _, name := range []string{"2026/letter.txt", "2026", ""} {
 		share.SetRules(name, "D:P(A;;FA;;;"+sambatest.DomainAdmins+")(A;;0x1200a9;;;"+reader+")(A;;0x1200a9;;;"+handlers+")")
 	}
@@ -45,13 +47,13 @@ func runManual(s *site, d *sambatest.Domain) {
 	}
 	cmd := exec.CommandContext(t.Context(), "bash", "-ec", strings.NewReplacer(
 		"dc.corp.example/DC=corp,DC=example", sambatest.Host+"/"+sambatest.BaseDN, "files.corp.example/claims", sambatest.Host+"/"+sambatest.WindowsShare,
-		"corp.example", sambatest.Realm, "picket status", "picket status --wait 30s",
+		"corp.example", sambatest.Realm, "picket status", "picket status --wait 30s", "letter.docx", "letter.txt",
 	).Replace(script))
 	cmd.Dir = dir
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	require.NoError(t, err)
-	require.Contains(t, string(out), "There was water in the cellar.")
+	require.Contains(t, string(out), text)
 	require.Regexp(t, `claims +smb .*\nstaff +ldaps `, string(out))
 	require.FileExists(t, filepath.Join(dir, "mine/connect/staff/principals.csv"))
 	const letter = "claims/2026/letter.txt"
