@@ -67,8 +67,10 @@ func (w *world) goBack() {
 }
 
 func (w *world) mayGoBack(s token.Store) bool {
-	// The model learns the log again from the survivors, so they must have all of its history.
-	unready := func(n *node) bool { return !n.trusted || n.usedCopy == nil || n.replica.MissingHistory() != nil }
+	// The model learns the log again from the survivors, so they must have all of its history. A fetched state comes with a gap.
+	unready := func(n *node) bool {
+		return !n.trusted || n.usedCopy == nil || n.replica.MissingHistory() != nil || n.up && n.replica.Fetching()
+	}
 	unseen := len(w.model.logs[s].unchecked) > 0 // those writes might be lost before the model has seen them
 	return w.model.setback == nil && !slices.ContainsFunc(w.stores[s], unready) && !unseen
 }

@@ -127,5 +127,8 @@ func (r *Replica) electionProblem() string {
 	return "no leader: an election is under way"
 }
 
+// Fetching reports whether the replica is copying another's state.
+func (r *Replica) Fetching() bool { return r.incoming != nil }
+
 // Leading returns the term that the replica leads, or 0.
 func (r *Replica) Leading() uint64 { return r.leading }
