@@ -51,6 +51,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Bugs found by the tests against real processes](bugs-e2e.md)
 - [A burst that hides in the client](burst-of-connections.md)
 - [Checking the promises under faults, after zones, the time floor and relayed writes](checking-the-promises-under-faults.md)
+- [The checks of 0.4.0](checks-of-0.4.0.md)
 - [Connecting a share](connecting-a-share.md)
 - [Who dates the log](dating-the-log.md)
 - [Telling a dead connection from a slow call](dead-connections.md)

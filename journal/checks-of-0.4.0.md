@@ -1,0 +1,73 @@
+# The checks of 0.4.0
+
+A model that wrote none of Picket listed the promises of the brief, the contract and the manual. It recorded what clients sent and got from real processes under faults, on four cores of a busy machine.
+A checker in Python, which shares no code with Picket, replays the writes in its own model and judges each answer at its snapshot. It extends [the one of 0.3.1](checks-of-0.3.1.md).
+
+**No answer had a chunk that its snapshot forbids, and no acknowledged write was lost,** but for [the abandoned put behind a proxy](../docs/reference/reliability.md#what-no-system-can-tell), eight times.
+[Three findings](#what-was-found) are not mended, and two of them serve a connected file that its server refuses.
+
+## The run
+
+These figures are of 39b7ecb6. Runs of a19092c9 and a5f1e39e, with over 41,000 reads between them, showed nothing else. Each of the first four parts ends by killing every node, and reads what they bring back.
+
+| part | faults | reads | writes |
+| --- | --: | --: | --: |
+| Three zones, five replicas a store, spares, and 80,000 hidden chunks. Nodes and zones are killed, paused, slowed, given slow syncs, cut off and wiped | 34 | 13,657 | 6,624 |
+| The same cluster, with bursts of 2,900 connections in 2 s | 10 | 7,324 | 3,473 |
+| Clocks off by 200 ms, large writes, and 16 reshards, rotations and other commands | 33 | 8,532 | 4,261 |
+| A shard cut from the stores for up to 70 s | 13 | 7,598 | 11,892 |
+| Two Samba domains, one by Windows' rules, whose connectors are killed and paused too | 26 | 10,749 | |
+
+One of the two wipes of a zone found it killed already, and wiped nothing. The counts below include a short calm run, in which violations are planted.
+
+| promise | judged |
+| --- | --- |
+| 1, 3. Saved; the stores agree | 18,796 snapshots against 27,742 writes; 1,897 repeated requests; 2,915 refusals, each for a cause |
+| 2. One snapshot | 238,127 results, citations and neighbours; 229,806 texts |
+| 4. Expiry | Those results, beside 3,730 changes of an end; 6,614 ends and expiries in watches |
+| 5. Never late | 1,247 documents and 1,742 `not_found` of `GetDocument` |
+| 6, 10. Durable | 1,538 documents that were written once; 9,604 records; 710 entries of the trail |
+| 7. Full answers | 5,309 short answers; 106 searches paged to the end; all of 1,560 nearest chunks; 3,035 totals, of which 1,073 are known exactly; 26,059 facet values; 3,553 sorts |
+| 7. Nothing hidden shows | 2,565 typos, prefixes and exclusions, 1,697 of a hidden word. 600 answers kept their scores and facets after the last restart, and after hidden puts |
+| 8. No late write | 1,402 abandoned writes, revoked keys and purges |
+| 9. Restrictions stick | 269 stories of a revocation, end, wall, level or `requires`, and then a move by a row, a folder, a new id or a key without `lift`. Onward moves, returns, replays, grants and lifts follow. 8,562 reads had to be refused, and 2,529 served |
+| 11. Holds | 808 kept versions; 56 purges |
+| 12. Connected sources | 129 changes at the server, after each of which every user tried every file there; 26,986 files served. Six connectors stayed away past `--max-lag`, and all 1,165 reads then were empty |
+| Erasing | 123,405 rare words of retracted and superseded text are on no disk. The same scan finds all 24,480 served ones in content, and 9,470 in the two runs with saved segments |
+| Overload | 11,859 calls were shed and 8,839 answered, of which 1,500 were judged. No revocation was shed, and all 113 acknowledged ones held. The slowest took 3.4 s, in a run with faults |
+| Confined keys | 2,475 answers to keys held to folders; 771 calls of a key held to a prefix on others' ids, all refused whole |
+
+## What was found
+
+| finding | seen | why it stands |
+| --- | --- | --- |
+| **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file. The server's half was then shown alone | The descriptor admits her. [The manual](../docs/reference/connect.md#a-share) admits a Unix list that differs, but ordinary changes bring this one about. To close it, a user's allow would have to be dropped wherever a group is denied |
+| **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file | Each source was obeyed as last read. Promise 12 can be read to demand more. To close it, what opens a file would wait for a later pass of the directory |
+| **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Five times | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. The cause is known from reading, and from the writes beside three of them |
+
+The checker names and counts these three, and doesn't fail for them.
+
+## That the checker can fail
+
+It catches each of 65 ways of spoiling a record, and four for each share. Of the [planted bugs](../docs/reference/reliability.md#planted-bugs), each with 30 to 35 s of load, it caught `skipped-recheck` under eight rules, and `reused-fence`.
+Only `picket audit verify` caught `lower-expiry`, since the checker allows for clocks that are all behind. Nothing caught `no-stamps`.
+
+## Where the checker was wrong
+
+| it reported | but |
+| --- | --- |
+| A released hold's text on the disks | The copies stay until a sweep, and a new hold before that keeps them. It now excuses only versions that a hold covered and `ListKept` still lists |
+| A postponement refused without cause | A load had confirmed the document after its `based_on` |
+| A result without the word | A typo beside an exclusion had been corrected, and the answer said so |
+| No words in any segment | Its shards were too small to save one, so erasing them had gone unchecked. Hence the hidden chunks |
+| Nothing, for the first finding | Its excuse for the second covered that too. It now tells them apart, and takes folders into account |
+
+## Not tried
+
+- Latency, and how many reads a fault refuses. Power cuts, full disks, a majority that goes back, restores, archives, standbys and upgrades.
+- Delay on the network: the kernel had no `netem`. Packets were dropped, and processes and syncs slowed.
+- Segments of over about 40,000 rows, so no stripes, copied merges or postings that wait long to be erased. Recall among more than about 1,200 visible chunks. Long vectors.
+- Erasing from memory. Hybrid and vector scores beside hidden puts, synonyms, phrases, and most operators.
+- Departures under contention: each story has its own folders and users. Moves of files, splits, merges, late nights, and authoritative sources.
+- A put that is shed: all that were answered were taken.
+- A real Windows server, trusts, OpenLDAP, a share's own rules, a server that is down, and people's restrictions on connected files.
