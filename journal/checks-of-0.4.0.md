@@ -41,8 +41,8 @@ One of the two wipes of a zone found it killed already, and wiped nothing. The c
 
 | finding | seen | why it stands |
 | --- | --- | --- |
-| **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file. The server's half was then shown alone | The descriptor admits her. [The manual](../docs/reference/connect.md#a-share) admits a Unix list that differs, but ordinary changes bring this one about. To close it, a user's allow would have to be dropped wherever a group is denied |
-| **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file | Each source was obeyed as last read. Promise 12 can be read to demand more. To close it, what opens a file would wait for a later pass of the directory |
+| **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file, and [a script](../faults/sources/samba-keeps-deny-of-group-that-was-left.py) | The descriptor admits her. [The manual](../docs/reference/connect.md#a-share) admits a Unix list that differs, but ordinary changes bring this one about. To close it, a user's allow would have to be dropped wherever a group is denied |
+| **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file, and [a script](../faults/sources/leaver-reads-file-opened-to-her-old-group.py) | Each source was obeyed as last read. Promise 12 can be read to demand more. To close it, what opens a file would wait for a later pass of the directory |
 | **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Five times | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. The cause is known from reading, and from the writes beside three of them |
 
 The checker names and counts these three, and doesn't fail for them.
