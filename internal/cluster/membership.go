@@ -120,7 +120,8 @@ func (l *Live) learn(heard *Config) error {
 	}
 	encoded, err := heard.Encode()
 	if err = errors.Join(err, l.Config().checkSuccessor(l.Config().Merge(heard))); err != nil {
-		return fmt.Errorf("the cluster's membership doesn't fit %s: %w", filepath.Join(heard.Dir, configFile), err)
+		return fmt.Errorf("the cluster's membership doesn't fit %s: %w; replace that file with any store replica's %s",
+			filepath.Join(heard.Dir, configFile), err, membershipFile)
 	}
 	l.save(heard)
 	l.mu.Lock()
