@@ -20,10 +20,18 @@ The shard then skipped a document that had just left such a folder. But a wait h
 **The cost.** A shard is told of documents, up to 4,000 chunks a round, as it already was where each had its own grant. A sound shard catches up within a second, which ends that.
 One who has lost a large folder while all of a shard's replicas are cut off may wait up to 30 s, where it was 2. That was not timed. If it matters, build the fourth option.
 
-**What is left.** A search by a vector alone still names folders, so a document that has just left one may be late there.
+## By a vector alone
 
-That is no wrong answer. A shard still counts the grants that it knows inside a closed folder, so whatever it skips is visible only by a move or a grant that it lacks. Promise 5 lets those be late, and after 30 s the answer
-is `partial`. Naming no folder would not end it either: a shard is given the user's present groups, so it also misses a document that has left the folder of a group which the user has since lost.
-And one whom a departure keeps from a large folder would pay for a list of its documents in search after search, since no shard ever learns of departures.
+Such a search still named folders, on the argument that a late move is a late grant. But the document that had left was missing only if the lost folder had a chunk near the vector, so the answer told of that.
 
-While it lasts, the absence does tell that some chunk of the lost folder was among the shard's nearest to the vector. The fourth option would end that, and isn't built.
+The times are for a folder of 100,000 chunks that are all nearer than what the user may see, on one shard and busy cores, where a usual search took 3 ms.
+
+| option | lost, at a shard that is cut off | closed by a departure, at a sound shard | verdict |
+| --- | --- | --- | --- |
+| Name no folder, as for words | 0.6 s | 0.6 to 0.7 s | Built first. No shard ever learns of a departure, so that user would pay in every search |
+| **Name one only to a shard that has every change up to a snapshot at which it was closed** | 0.5 to 0.6 s | 3 to 7 ms | Chosen |
+
+Such a shard lacks only changes that were made during the search, as it may for a document that it is told to skip. If a replica that is further behind answers, the shard is asked again.
+Where permissions change all the time, a search names documents until the shard has reached that snapshot. That was not timed.
+
+**What is left.** A search by words names no folder at all, so it pays the first row's price for a departure from a large one. The same rule would serve it.

@@ -41,10 +41,6 @@ func (c *Candidate) DropChunk() { c.drop().addChunk(c.ID, c.Chunk) }
 // DropDocument is DropChunk for every chunk of the candidate's content.
 func (c *Candidate) DropDocument() { c.drop().addContent(c.ID) }
 
-// CloseFolder sets a candidate aside, and tells its shard that a folder no longer admits the user. It reports whether
-// that is new.
-func (c *Candidate) CloseFolder(id []byte) bool { return c.drop().addFolder(id) }
-
 func (c *Candidate) drop() *skip {
 	c.dropped = true
 	return c.source.mistakes()

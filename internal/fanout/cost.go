@@ -40,7 +40,6 @@ func (s *skip) addCharged(encoded []byte, snap *gate.Snapshot, isWithin func(sna
 			s.addParts(key.ID, snap.Withheld(key), snap.LabelWithheld(key))
 		} else {
 			s.addContent(key.ID)
-			snap.ClosedFolders(key.Doc, s.addFolder)
 		}
 	}
 }

@@ -293,9 +293,6 @@ func (d *Listed) Follow(id uint64) {
 // IsFollowed reports whether the shard's word on the document, its place and its values is about earlier content.
 func (d *Listed) IsFollowed() bool { return d.listedAs != nil }
 
-// CloseFolder is as in Candidate.
-func (d *Listed) CloseFolder(id []byte) bool { return d.list.source.mistakes().addFolder(id) }
-
 // MatchWithout sets the document aside, and has Relist ask whether it matches without some chunks, and without what
 // a label withholds, unless that is nil.
 func (d *Listed) MatchWithout(chunks []uint32, label *wire.WithheldLabel) {

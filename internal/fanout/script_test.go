@@ -79,6 +79,8 @@ type fakeNode struct {
 	takesGuess bool
 	// rowOrder stands for its largest segment. At 0 it knows nothing of stripes.
 	rowOrder uint64
+	// charged is, for each stripe, the documents for which it gives up looking for the nearest chunk with a word.
+	charged map[uint32]*wire.Listing
 }
 
 type fakePeer struct {
@@ -241,6 +243,7 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 	}
 	resp := &wire.ShardSearchResponse{Progress: n.progress(), Pressed: req.Pressed, WorkedMicros: uint32(n.worked.Microseconds())}
 	n.floors, n.passages, resp.Nearest = append(n.floors, req.Floor), req.Passages, n.nearest(req)
+	resp.Charged = n.charged[req.Stripe]
 	if req.IsPilot && n.asPilot != nil {
 		defer n.asPilot(resp)
 	}

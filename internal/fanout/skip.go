@@ -21,8 +21,8 @@ const maxRepeats = 7
 // A skip is what a search has found a shard to have wrong. Each later request to that shard carries all of it.
 type skip struct {
 	contents []uint64
-	folders  [][]byte
 	chunks   []*wire.ChunkRef
+	folders  closedFolders
 	// withheld says which titles and values are, and days gives contents the dates that may be shown.
 	withheld []*wire.WithheldLabel
 	days     map[uint64]int64
@@ -40,9 +40,8 @@ type skip struct {
 type mistake struct {
 	kind    mistakeKind
 	content uint64
-	// number is a chunk's position, or a day.
+	// number is a chunk's position, a day, or whatever makes the mistake a new one.
 	number int64
-	folder string
 	// label is an encoded wire.WithheldLabel.
 	label string
 }
@@ -52,9 +51,10 @@ type mistakeKind uint8
 const (
 	hiddenContent mistakeKind = iota
 	hiddenChunk
-	closedFolder
 	withheldLabel
 	wrongDay
+	// skippedTooMuch is a reply from a replica that was too far behind to be told of folders.
+	skippedTooMuch
 )
 
 // mistakes returns the source's skip, which it makes if need be.
@@ -82,18 +82,8 @@ func (from *source) tell(req *wire.ShardSearchRequest) {
 	}
 	if s := from.skip; s != nil {
 		req.Skip, req.SkipChunks, req.Withheld, req.Days = s.contents, s.chunks, s.withheld, s.days
-		if mayNameFolders(req) {
-			req.ClosedFolders = s.folders
-		}
 		s.told, s.toldWithheld = len(s.order), len(s.withheld)
 	}
-}
-
-// mayNameFolders reports whether a request is by a vector alone, which promises no particular chunk. A closed folder saves calls,
-// but the shard also skips what has since left it or been granted below it. That loss would tell that a hidden document has the
-// words or the value. See journal/closed-folders-tell-of-hidden-text.md.
-func mayNameFolders(req *wire.ShardSearchRequest) bool {
-	return len(req.Vector) > 0 && req.Keywords == nil && len(req.Selection.GetWhere()) == 0
 }
 
 // hasHeard reports whether the source's latest reply answers a request that named a mistake.
@@ -123,13 +113,6 @@ func (s *skip) addChunk(id uint64, chunk uint32) {
 	if s.add(mistake{kind: hiddenChunk, content: id, number: int64(chunk)}) {
 		s.chunks = append(s.chunks, &wire.ChunkRef{Content: id, Chunk: chunk})
 	}
-}
-
-func (s *skip) addFolder(id []byte) (isNew bool) {
-	if isNew = s.add(mistake{kind: closedFolder, folder: string(id)}); isNew {
-		s.folders = append(s.folders, id)
-	}
-	return isNew
 }
 
 // manyUnhinted is how many of a shard's candidates must fail in that way before it is worth listing them all.

@@ -47,6 +47,27 @@ func TestEachReplicaSearchesOneStripeOfACostlySearch(t *testing.T) {
 	})
 }
 
+// Any stripe may give up the nearest chunk for hidden documents, so the gateway must get to recheck those of each.
+func TestAJoinedReplyHasWhatEachStripeHasChargedFor(t *testing.T) {
+	for _, stripes := range [][]uint32{nil, {0}, {2}, {0, 1, 2}} {
+		runScript(t, 20, 3, func(s *script) {
+			s.makeCostly(0.4, 0.3, 0.2, 0.1)
+			charged := map[uint32]*wire.Listing{}
+			var want [][]byte
+			for _, i := range stripes {
+				charged[i] = &wire.Listing{Names: "d", NameEnds: []uint32{1}, Contents: []uint64{uint64(i)}}
+				want = append(want, encode(charged[i]))
+			}
+			change(s.nodes[7], func(n *fakeNode) { n.charged = charged })
+			found := s.searchWithPilot(6)
+			require.Equal(s.t, []int{1, 1, 1}, s.takeSearchCounts(7))
+			require.Equal(s.t, want, found.sources[7].charged)
+			require.Equal(s.t, len(stripes) > 0, found.HasCosts())
+			require.False(s.t, found.IsTooCostly())
+		})
+	}
+}
+
 // Where most searches are costly no replica is idle, so stripes would only add calls.
 func TestStripesArePaidFor(t *testing.T) {
 	runScript(t, 4, 3, func(s *script) {

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,9 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/fanout"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // answerBesideHidden searches slow shards, which believe that Ana may see the folder "lost" and that the document "moved" is still
@@ -55,44 +51,20 @@ func TestASlowSearchOfStaleShardsTellsNothingOfALostFolder(t *testing.T) {
 	}
 }
 
-// A search by a vector alone names the lost folder, so its shard skips a document that has just left it. That move is a grant
-// which the shard lacks, and promise 5 lets it be late, but no longer than any other.
-func TestADocumentThatLeftALostFolderIsLateByVectorOnlyAsAnyGrantIs(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.isFaithful = true
-		for i := range 200 {
-			s.put(fmt.Sprint("deal", i), "lost", 1, 0.9)
-		}
-		s.put("earlier", "lost", 1, 0.5)
-		s.put("later", "lost", 1, 0.4)
-		s.move("earlier", "a")
-		s.catchUp()
-		ctx, stop := context.WithCancel(s.t.Context())
-		defer stop()
-		go s.service.Index.WatchLag(ctx, [2]fanout.Store{scriptStore{s, token.Permissions}, scriptStore{s, token.Versions}})
-		time.Sleep(time.Second)
-		s.move("later", "a")
-		require.Equal(t, []string{"earlier/0"}, s.find(&request{}))
-
-		time.Sleep(fanout.MaxLag + time.Second)
-		require.Equal(t, []string{"earlier/0", "partial"}, s.find(&request{}))
-		s.catchUp()
-		require.Equal(t, []string{"earlier/0", "later/0"}, s.find(&request{}))
-	})
+// Ana has lost a folder, and one document has just left it. Whether she finds that must not tell how near the others are to her vector.
+func TestASearchOfStaleShardsByAVectorTellsNothingOfALostFolder(t *testing.T) {
+	for _, hidden := range []float32{0.1, 0.9} {
+		runScript(t, func(s *script) {
+			s.isFaithful = true
+			for i := range 200 {
+				s.put(fmt.Sprint("deal", i), "lost", 1, hidden)
+			}
+			s.put("earlier", "lost", 1, 0.5)
+			s.put("later", "lost", 1, 0.4)
+			s.move("earlier", "a")
+			s.catchUp()
+			s.move("later", "a")
+			require.Equal(t, []string{"earlier/0", "later/0"}, s.find(&request{Limit: 2}), hidden)
+		})
+	}
 }
-
-// A scriptStore is a fanout.Store.
-type scriptStore struct {
-	*script
-	of token.Store
-}
-
-func (s scriptStore) Newest() *wire.Point {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return pairAt(s.latest())[s.of].Wire()
-}
-
-func (scriptStore) Silence() time.Duration { return 0 }
-
-func (scriptStore) LastChangeAt(context.Context, time.Time) (*wire.Point, error) { return nil, nil }

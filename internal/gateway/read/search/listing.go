@@ -94,7 +94,6 @@ func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed) (passage gat
 	switch {
 	case !ok && !snap.AllowsSome(d.Key) || !s.isWithin(snap, d.Doc):
 		d.Drop()
-		snap.ClosedFolders(d.Doc, d.CloseFolder)
 	case !ok || !d.Heeds(withheld):
 		d.MatchWithout(snap.Withheld(d.Key), snap.LabelWithheld(d.Key))
 	default:
