@@ -55,3 +55,14 @@ func TestAGatewayBehindABalancerFailsItsHealthCheckWhileItStillServes(t *testing
 	c.Stop("gateway-3")
 	require.NotContains(t, c.Log("gateway-3"), givesNotice)
 }
+
+// The whole cluster is stopped, as by picket up. With its stores gone, a gateway has nothing to serve on with.
+func TestAGatewayThatCannotServeGivesNoNotice(t *testing.T) {
+	c, _ := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 2}})
+	check := func() int { return browser{http.DefaultClient, c.URL(0)}.status("/readyz") }
+	rig.Eventually(t, "the gateway is ready", func() bool { return check() == http.StatusOK })
+	c.Stop("permissions-0")
+	rig.Eventually(t, "it is not", func() bool { return check() == http.StatusServiceUnavailable })
+	c.Stop("gateway-0")
+	require.NotContains(t, c.Log("gateway-0"), givesNotice)
+}

@@ -12,6 +12,8 @@ import (
 const (
 	// noticePeriod lets a balancer fail three health checks that are two seconds apart, with time to spare.
 	noticePeriod = 10 * time.Second
+	// longestLapse is how long a gateway may be unable to serve before it cuts its notice short.
+	longestLapse = time.Second
 	// balancerGoneAfter is how long after its last health check a balancer is taken to be gone.
 	balancerGoneAfter = time.Minute
 )
@@ -24,13 +26,24 @@ type notices struct {
 
 func (n *notices) noteBalancer() { n.lastCheck.Store(new(time.Now())) }
 
-// giveNotice fails the health check until withdraw is called. It returns once a balancer has had time to turn to another gateway.
+// giveNotice fails the health check until withdraw is called. It returns once a balancer has had time to turn to another gateway,
+// or once this one can't serve anyway, as when the whole cluster stops.
 func (g *gateway) giveNotice(ctx context.Context) (withdraw func()) {
 	g.notices.standing.Add(1)
 	last := g.notices.lastCheck.Load()
-	if last != nil && time.Since(*last) < balancerGoneAfter && len(g.Cluster.Config().ByRole(cluster.Gateway)) > 1 {
+	isBalanced := last != nil && time.Since(*last) < balancerGoneAfter && len(g.Cluster.Config().ByRole(cluster.Gateway)) > 1
+	if isBalanced && g.health.Load().Ready {
 		g.Log.Info("serving on until the load balancer has turned away", "for", noticePeriod.String())
-		clock.Sleep(ctx, noticePeriod)
+		g.serveOn(ctx)
 	}
 	return func() { g.notices.standing.Add(-1) }
+}
+
+func (g *gateway) serveOn(ctx context.Context) {
+	began, lastReady := time.Now(), time.Now()
+	for time.Since(began) < noticePeriod && time.Since(lastReady) < longestLapse && clock.Sleep(ctx, noticePeriod/100) {
+		if g.health.Load().Ready {
+			lastReady = time.Now()
+		}
+	}
 }
