@@ -35,3 +35,25 @@ func TestHiddenTitlesAtAStaleShardCostTheNearestNoPlace(t *testing.T) {
 	require.False(t, found.Partial)
 	require.Equal(t, []string{"best0", "nearest"}, idsFound(found))
 }
+
+// A document leaves a folder, and Ana then loses the folder. The shard hears of neither. Whether she finds the document
+// must not tell whether the folder has something near her vector.
+func TestALostFolderAtAStaleShardCostsASearchByAVectorNoResult(t *testing.T) {
+	c, s := start(t, oneLoneShard)
+	towards := func(x, y float32) []float32 { return append([]float32{x, y}, make([]float32, 62)...) }
+	documents := []*pb.Document{{Id: "left", Chunks: []*pb.Chunk{{Text: "Minutes.", Vector: towards(1, 1)}}}}
+	for _, id := range each(200, "deal%d") {
+		documents = append(documents, &pb.Document{Id: id, Chunks: []*pb.Chunk{{Text: "Terms.", Vector: towards(1, 0)}}})
+	}
+	s.permit(each(200, "doc:deal%d parent folder:lost")...)
+	s.texts("ana", s.permit("doc:left parent folder:lost", "folder:lost viewer user:ana", "folder:open viewer user:ana"), s.put(documents...))
+
+	c.Cut(c.Role(cluster.Index), storeNodes(c))
+	s.permit("doc:left parent folder:open")
+	s.permit("-folder:lost viewer user:ana")
+	for _, vector := range [][]float32{towards(0, 1), towards(1, 0)} {
+		found := s.search(&pb.SearchRequest{User: "ana", Vector: vector, Limit: 1})
+		require.False(t, found.Partial)
+		require.Equal(t, []string{"left"}, idsFound(found), vector)
+	}
+}
