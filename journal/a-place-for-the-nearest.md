@@ -55,4 +55,12 @@ After 256 matches the bar was also that of the nearest eight, so the outcome dep
 | **Give up only for 256 nearer matches, and name their documents** | Chosen. The gateway rechecks them as it does a costly search's, and asks again without the hidden ones |
 
 Where no near chunk has the word, a shard now reads about 256 × (1 + ln(matches / 256)) wordings, or 1,400 of 20,000, where it read about 300. A reply that gives up names up to 256 documents, and takes
-another round if one of those has a retracted chunk. Neither was timed. Each stripe of a costly search counts for itself, so a striped search may keep a place that a whole one gives up.
+another round if one of those has a retracted chunk. The gateway's part was not timed. Each stripe of a costly search counts for itself, so a striped search may keep a place that a whole one gives up.
+
+Usual searches don't pay for it. `BenchmarkTyped/both` ran each of 3,000 searches under both rules in turn, four times, by the thread's CPU time and without its folder moves:
+
+| rows | new time over old | searches that read another number of wordings | that gave up |
+| --- | --- | --: | --: |
+| 300,000 | 0.987 to 1.020 | 1 | 1 |
+| 300,000 with the library | 0.997 to 1.016 | 3 | 1 |
+| 1,500,000 with the library | 0.982 to 1.006 | 3 | 0 |
