@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  timeout: 10m
+  timeout: 60m # CI runs it at the lowest priority, beside everything else
 
 linters:
   default: standard
