@@ -350,6 +350,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [The chaos checker](chaos-checker.md)
 - [CI runs what computes beside what waits](ci-runs-side-by-side.md)
 - [Fault runs, and a second checker for search by words](fault-runs.md)
+- [The fault scripts, power cuts, seeds and chaos before 0.4.0](faults-of-0.4.0.md)
 - [One checker, with the operator as a fault](one-checker.md)
 - [The race detector](race-detector.md)
 - [Did the four rules open anything in silence?](replaced-tests-of-traces.md)

@@ -1,0 +1,72 @@
+# The fault scripts, power cuts, seeds and chaos before 0.4.0
+
+Everything here was run by a model that had written none of the product, on six cores that the runs shared, of an overloaded machine.
+No run showed a leak or a loss. The checkers were wrong three times, and the manual once.
+
+| check | commit | outcome |
+| --- | --- | --- |
+| 395 scripts of earlier bugs, without the 6 on overload | a19092c9 | 380 passed. 12 of the other 15 passed at 4f966f4c with more CPU, and 3 were replaced |
+| Nine kinds of restriction, over 16 ways to move a text | a19092c9 | All 144 stayed closed |
+| 12 power cuts on ext4, under load | a19092c9 | None of 3,046 writes or 3,066 trail entries was lost |
+| Seeds 4,000,000 to 4,019,999 of the simulation | a19092c9 | **Four failed**, by the model's fault. Three came in the first 3,000, so all were run with that mend |
+| Those four, and 3,000 of the seeds | b7399908, with both mends | Passed, and the planted bugs are still caught |
+| `picket chaos --duration 30m --seed 4000068` | a19092c9 | **Failed**, by the rig's fault. No other check was broken, with 414 faults, 91,081 writes and 2,097,638 results |
+| `picket chaos --duration 20m --seed 4000069` | b7399908 | Passed, with 484 faults, 121,488 writes and 2,695,454 results |
+
+## The scripts
+
+The first pass ran seven at once on four cores, beside `picket chaos`. That was too many.
+
+| scripts | first pass | again, unchanged |
+| --- | --- | --- |
+| `old-release-lifts-limits-for-good`, `old-release-opens-upgraded-data` | The earlier binary wasn't built yet | Passed |
+| `clean-restart-waits-for-dead-gateway`, `return-from-copied-disks-skips-hearing` | A gateway wasn't listening after a fixed sleep of 2 or 3 s | Passed |
+| `followers-wait-for-history-of-dead-replica`, `gateway-keeps-memory-of-dead-names` | A bulk write of the set-up timed out | Passed |
+| `large-retraction-never-marked`, `keep-superseded-put-never-fits`, `kept-versions-never-expire-after-bulk-put` | A bulk load or its indexing passed 60 s | Passed |
+| `form-letters-stall-version-store` | A retraction took 7.5 s, against a limit of 5 | 3.5 s. Side by side with 0.3.1: 2.4 s, against its 2.6 |
+| `reissuing-retracted-documents-starves-searches` | Nine searches in ten took up to 111 ms | 18 ms |
+| `brackets-in-search-box-hold-up-revocations` | The slowest revocation took 1.8 s, against 1.5 | 0.3 s |
+
+Three use what 0.4.0 withdrew, and stop before their verdict. Each passed in a copy with only its set-up changed:
+
+- `retract-preview-omits-documents-that-go` expects a feed's old id to stay in service. The copy judges the ids that were served. The bug's trigger is gone, so that shows little.
+- `review-answers-are-missing-from-the-history` expects a feed's move to raise a question. The copy moves a sentence between files, and keeps or releases its wall. It has no provisional retraction.
+- `purge-receipt-omits-cache-and-log` sets `--slow-search-text`. The copy logs slow searches without it, and still searches the log and the cache.
+
+## A slow replica that too few outvote
+
+Seeds 4000297, 4001301 and 4002831 dated a write early, by 0.9 s to nearly three hours. In each, the leader's clock was slow, the store's time floor was too old to convict it,
+and the gateway had heard too few sound replicas since its start to make a majority. The manual promised a right date with any one wrong clock.
+
+It is [the lone replica's tie](dating-the-log.md#one-replica-two-clocks) again. With one of three replicas unheard, a slow one looks just like a sound one
+beside a fast replica and a fast gateway, and those two may be one host.
+
+| option | result |
+| --- | --- |
+| The gateway's clock breaks the tie | Not built. One fast host would then date writes late, which can hide a lost revocation from a gap |
+| Hold the write until a majority agrees | Not built. One dead replica and one wrong clock would stop revocations |
+| The leader trusts its own count over its wall clock | Not built. A leader that has just started has no count, and that cap is what ends a count that ran ahead |
+| **The earlier clock counts, as it did** | Chosen. The manual now says so, and the model expects that clock's time there, and only there |
+
+What remains: such a write is in a `restore --to` of a time before it was sent, and `audit changes` dates it early.
+The model still fails a build that dates by the slowest replica's clock: seeds 433 and 986 of the first 1,000.
+
+## A survivor without the history
+
+Seed 4017035 reported an answer without an acknowledged write, after two of three replicas went back. Nothing was lost. The third was fetching the state,
+installed it 0.1 ms later with every write, and was elected. But a fetched state has a gap in its history, and the only replicas that could fill it had gone back, as `status` said.
+The model forgets a store's log at such a fault and reads it again, so it never saw the write. With a model that forgot nothing, the seed's later answers were right.
+The simulation already withheld that fault from a store with a gap. Now it does during a fetch too.
+
+## A spare that took an unnamed place
+
+A doubled `spare add` left a second spare while `repair_after` was 3 s. A new serving copy took 11 s to start, so the controller rightly gave its place away.
+The copy said so and exited. No command had yet told the operator's `cluster.json`, so the rig counted a crash, and started it nine more times.
+The rig now asks the cluster when a node exits with those words. `TestANodeThatASpareReplacedHasNotCrashed` fails without that.
+
+## Not tried
+
+- The scripts' controls, and power cuts on XFS or Btrfs, or with a planted bug.
+- `picket chaos` at its full pace. The runs had about 40 and 85 writes a second of the 150 that it asks for. In the first, 78,176 queries were refused or unanswered, beside 204,593 answers.
+- 30 minutes of `picket chaos` after the rig's mend, and a run with `--upgrade-from`.
+- A gateway's lost trail in a list that names a problem: that optional check had no observation in either run.
