@@ -46,6 +46,8 @@ const (
 	longStall = heldUp
 	// hearingDelay lets a gateway hear of the writes that others acknowledged just before it read a request.
 	hearingDelay = 2 * basisTick
+	// landingTries is how often the kernel is asked about a request, while each question takes longer than landingSlack.
+	landingTries, landingSlack = 3, time.Millisecond
 )
 
 // A sample is what the gateway knew at one tick.
@@ -140,7 +142,7 @@ type arrival struct {
 	// read is when that was. known is what the gateway knew then, or a moment later. It is nil if there is a header.
 	read  time.Time
 	known *atomic.Pointer[token.Pair]
-	// landed is a time by which a bare request had reached this host.
+	// landed is when a bare request reached this host, or earlier.
 	landed time.Time
 	// inStall says that the gateway was not running then, so that the request lay unread while other gateways went on.
 	inStall bool
@@ -156,11 +158,12 @@ type arrivalKey struct{}
 func (svc *Service) NoteArrival(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !calls.Of(r.URL.Path).Is(calls.ForUser) {
+			known := svc.newestKnown() // before the clock is read, so that it is no newer than its date
 			arrived := arrival{before: svc.past.oldest(), header: r.Header.Get(header.Basis), read: time.Now()}
 			if arrived.header == "" {
-				arrived.land(sockets.LayUnread(r.Context()))
+				arrived.land(func() time.Duration { return sockets.LayUnread(r.Context()) })
 				arrived.inStall = svc.past.missedTickAt(arrived.landed, arrived.read)
-				defer svc.listen(&arrived).Stop()
+				defer svc.listen(&arrived, known).Stop()
 			}
 			r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrived))
 		}
@@ -168,9 +171,19 @@ func (svc *Service) NoteArrival(next http.Handler) http.Handler {
 	})
 }
 
-// land takes how long the request has lain unread by now.
-func (a *arrival) land(lay time.Duration) {
-	if a.landed = time.Now().Add(-lay); a.landed.After(a.read) {
+// land dates a request by how long the kernel says that it has lain unread. Wherever the gateway is held up, that never
+// makes the date later: the clock is read before the kernel is asked. It may make it earlier, so a slow question is asked again.
+func (a *arrival) land(layUnread func() time.Duration) {
+	for range landingTries {
+		asked := time.Now()
+		if landed := asked.Add(-layUnread()); landed.After(a.landed) {
+			a.landed = landed
+		}
+		if time.Since(asked) <= landingSlack {
+			break
+		}
+	}
+	if a.landed.After(a.read) {
 		a.landed = a.read
 	}
 	if a.before.at.After(a.landed) {
@@ -179,12 +192,12 @@ func (a *arrival) land(lay time.Duration) {
 }
 
 // listen sets an arrival's known, and sets it again after hearingDelay.
-func (svc *Service) listen(a *arrival) *time.Timer {
+func (svc *Service) listen(a *arrival, known token.Pair) *time.Timer {
 	a.known = &atomic.Pointer[token.Pair]{}
-	a.known.Store(new(svc.newestKnown()))
+	a.known.Store(&known)
 	return time.AfterFunc(hearingDelay, func() {
-		if known := svc.newestKnown(); time.Since(a.read) <= heldUp {
-			a.known.Store(&known)
+		if heard := svc.newestKnown(); time.Since(a.read) <= heldUp {
+			a.known.Store(&heard)
 		}
 	})
 }
