@@ -4,7 +4,7 @@ A model that wrote none of Picket listed the promises of the brief, the contract
 A checker in Python, which shares no code with Picket, replays the writes in its own model and judges each answer at its snapshot. It extends [the one of 0.3.1](checks-of-0.3.1.md).
 
 **No answer had a chunk that its snapshot forbids, and no acknowledged write was lost,** but for [the abandoned put behind a proxy](../docs/reference/reliability.md#what-no-system-can-tell), eight times.
-[Four findings](#what-was-found) are not mended. Two serve a connected file that its server refuses, and in one an abandoned grant undid a revocation.
+Of [four findings](#what-was-found), one is mended: an abandoned grant undid a revocation. The others have scripts, and two of those serve a connected file that its server refuses.
 
 ## The run
 
@@ -43,16 +43,15 @@ One of the two wipes of a zone found it killed already, and wiped nothing. The c
 | --- | --- | --- |
 | **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file, and [a script](../faults/sources/samba-keeps-deny-of-group-that-was-left.py) | The descriptor admits her. [The manual](../docs/reference/connect.md#a-share) admits a Unix list that differs, but ordinary changes bring this one about. To close it, a user's allow would have to be dropped wherever a group is denied |
 | **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file, and [a script](../faults/sources/leaver-reads-file-opened-to-her-old-group.py) | Each source was obeyed as last read. Promise 12 can be read to demand more. To close it, what opens a file would wait for a later pass of the directory |
-| **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. The cause is known from reading, and from the writes beside three of them |
+| **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times, and [a script](../faults/search/typo-stays-if-its-word-is-hidden-meanwhile.py) | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. To close it, each search whose suspect word gets no correction would be answered again after its survey, and the survey held to that snapshot. That changes the plan of a common search, and was not tried |
 
 The checker names and counts these three, and doesn't fail for them. It fails for the fourth.
 
 **An abandoned bare grant undid a later revocation,** once in over 2,000 trials of promise 8, on 96dc6fa4. It had no basis, its caller gave up after 5 ms, and the connection stayed open, as behind a proxy.
 Another call's revocation was acknowledged as revision 386, and the grant is dated about 0.4 s later. `strace` was attaching to that gateway just then, which stops it and delays each of its system calls.
 
-It has not been reproduced, so it has no script, and the cause is a guess from reading. `arrival.land` subtracts the kernel's age of the request from a clock that it reads afterwards, past another system call. A hold-up between them
-dates the arrival late, and perhaps after the revocation. To read the clock before asking the kernel would err towards a refusal instead. Or else the revocation fell within the 14 ms that
-[the manual allows](../docs/reference/consistency.md#the-basis-late-writes), though other writes took 60 ms or more then.
+The checker guessed from reading that `arrival.land` read its clock too late. The store's log bears that out: the grant was given the revocation's own revision as its basis. With delays
+in the gateway's system calls it leaked in 14 tries of 30, and in none of 30 once [it was mended](bugs/held-up-gateway-dates-a-write-late.md). The checker has not been run since.
 
 ## That the checker can fail
 

@@ -250,6 +250,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A grant after a move readmits a revoked viewer](grant-after-move-readmits-revoked-viewer.md)
 - [held-move-misses-folder-wall](held-move-misses-folder-wall.md)
 - [After a late catch-up, a held return to a folder missed the wall of the sync that ended it](held-return-misses-wall-as-it-leaves.md)
+- [A gateway that was held up dated a write late](held-up-gateway-dates-a-write-late.md)
 - [An ignored column `inactive_since` let a leaver in for good](ignored-inactive-since-grants-for-good.md)
 - [An ignored note made an ended grant permanent](ignored-note-makes-ended-grant-permanent.md)
 - [import-before-sync-sheds-folders-revocation](import-before-sync-sheds-folders-revocation.md)
