@@ -39,7 +39,7 @@ read only = no
 # Samba's client is a module of the system's Python.
 CLIENT = """
 import sys
-from samba import credentials
+from samba import credentials, ndr
 from samba.dcerpc import security as s
 from samba.samba3 import libsmb_samba_internal as smb, param
 lp, who = param.get_context(), credentials.Credentials()
@@ -118,6 +118,12 @@ class Domain:
     def set_rules(self, entries):
         self.client("Administrator", f"rules('claim.txt', 'D:P{entries}')").check_returncode()
 
+    def descriptor(self):
+        """Returns the file's owner, group and lists, as the bytes that a client gets."""
+        done = self.client("Administrator", "print(ndr.ndr_pack(share.get_acl('claim.txt', 0x57)).hex())")
+        done.check_returncode()
+        return done.stdout
+
     def ana_opens(self):
         done = self.client("ana", "share.loadfile('claim.txt')")
         assert not done.returncode or "3221225506" in done.stderr, done.stderr  # access is denied
@@ -125,10 +131,19 @@ class Domain:
 
     def connect(self, source, *args):
         os.environ.update(PICKET_SOURCE_USER="Administrator@picket.test", PICKET_SOURCE_PASSWORD=PASSWORD)
-        run(lib.PICKET, "connect", "--dir", self.cluster.dir, "--once", "--source", source, *args)
+        command = [lib.PICKET, "connect", "--dir", self.cluster.dir, "--once", "--source", source, *args]
+        process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        lib.PROCESSES.append(process)
+        return process
 
     def read_directory(self):
-        self.connect("staff", "--directory-ca", self.dir + "/ca.pem", "ldaps://127.0.0.1/DC=picket,DC=test")
+        address = "ldaps://127.0.0.1/DC=picket,DC=test"
+        assert not self.connect("staff", "--directory-ca", self.dir + "/ca.pem", address).wait()
 
     def read_share(self):
-        self.connect("files", "smb://127.0.0.1/share")
+        """Reads the directory too, since the share waits for that."""
+        self.read_directory()
+        share = self.connect("files", "smb://127.0.0.1/share")
+        while share.poll() is None:
+            self.read_directory()
+        assert not share.returncode

@@ -37,6 +37,7 @@ func connectCommand() *cobra.Command {
 Nobody is served a file who couldn't open it at the share. Where Picket can't say the same as the share's rules,
 it closes more, and lists that. A source that hasn't been read whole for --max-lag serves nothing until it has,
 even if this command has died. People's walls, retractions and holds lie on top.
+A share opens nothing until its directory has been read again, so keep the directory's command running.
 
 The account is $PICKET_SOURCE_USER, with $PICKET_SOURCE_PASSWORD or the file $PICKET_SOURCE_PASSWORD_FILE.
 The key needs the scopes documents, permissions and lift. After an interruption, run the same command again.`,

@@ -86,10 +86,9 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 		n.readDirectory()
 		opened := n.openAll()
 		if night%3 == 2 {
-			kill := n.follow("--once")
-			time.Sleep(time.Duration(n.rand.IntN(600)) * time.Millisecond) // any moment must do
-			kill()
-			n.checkHalfway()
+			delay := time.Duration(n.rand.IntN(600)) * time.Millisecond // any moment must do
+			n.killAfter(delay, false)
+			n.killAfter(delay, true)
 		}
 		for _, f := range n.files {
 			// With another path, identity and text at once, it is no longer the same file, and only retractions and holds follow it.
@@ -111,6 +110,19 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 	}
 	t.Logf("of the unlisted files, both opened %d and refused %d", n.agreed[true], n.agreed[false])
 	require.Positive(t, min(n.agreed[true], n.agreed[false]))
+}
+
+// killAfter counts from the start of a pass, or from the end of its wait for the directory, after which it opens.
+func (n *nights) killAfter(delay time.Duration, isPastWait bool) {
+	before := n.note(n.t.Context(), "claims")
+	kill := n.follow("--once")
+	rig.Eventually(n.t, "the directory answers, or the pass ends", func() bool {
+		now := n.note(n.t.Context(), "claims")
+		return !isPastWait || len(now.WaitsFor) == 0 && (now.Question != before.Question || now.ReadAt.After(before.ReadAt))
+	})
+	time.Sleep(delay)
+	kill()
+	n.checkHalfway()
 }
 
 // restore loses what has happened since the backup, or catches up with that from the old disks.

@@ -4,12 +4,14 @@ package connect
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/ingest/connect"
 	"larkmoor.example/picket/internal/ingest/importer"
@@ -41,6 +44,9 @@ type site struct {
 	// account reads the share, with password.
 	account, password string
 	flags             []string
+	// inDirectory keeps two passes of the directory apart. stopAnswering leaves the share's questions unanswered.
+	inDirectory   sync.Mutex
+	stopAnswering func()
 }
 
 const (
@@ -65,7 +71,42 @@ func newSite(t testing.TB, d *sambatest.Domain, share string) *site {
 	return s
 }
 
-func (s *site) use(c *rig.Cluster) { s.cluster, s.client = c, c.Client(client.Config{}) }
+func (s *site) use(c *rig.Cluster) {
+	if s.stopAnswering != nil {
+		s.stopAnswering()
+	}
+	s.cluster, s.client = c, c.Client(client.Config{})
+	s.startAnswering()
+}
+
+// startAnswering reads the directory whenever the share waits for it, and only then, so that a story decides what else is fresh.
+func (s *site) startAnswering() {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for clock.Sleep(ctx, 20*time.Millisecond) {
+			share := s.note(ctx, "claims")
+			if len(share.WaitsFor) == 0 || s.note(ctx, "staff").Answers["claims"] == share.Question || ctx.Err() != nil {
+				continue
+			}
+			if out, err := s.tryDirectory(); err != nil {
+				s.t.Logf("the directory's pass: %v: %s", err, out)
+			}
+		}
+	})
+	s.stopAnswering = func() {
+		cancel()
+		running.Wait()
+	}
+	s.t.Cleanup(s.stopAnswering)
+}
+
+// note is empty if the source has none, or the cluster is down.
+func (s *site) note(ctx context.Context, source string) (note connect.Note) {
+	page, _ := importer.Over(s.client).ListPermissions(ctx, &picketv1.ListPermissionsRequest{OnlyNotes: true})
+	_ = json.Unmarshal(page.GetSourceNotes()[connect.NotePrefix+source], &note)
+	return note
+}
 
 func (s *site) command(flags ...string) *exec.Cmd {
 	args := []string{"connect", "--dir", s.cluster.Dir, "--source", "claims", "--state", s.state, "smb://" + sambatest.Host + "/" + s.share}
@@ -81,9 +122,15 @@ func (s *site) directoryCommand(flags ...string) *exec.Cmd {
 	return cmd
 }
 
+func (s *site) tryDirectory(flags ...string) ([]byte, error) {
+	s.inDirectory.Lock()
+	defer s.inDirectory.Unlock()
+	return s.directoryCommand(append(flags, "--once")...).CombinedOutput()
+}
+
 func (s *site) readDirectory() {
 	s.t.Helper()
-	out, err := s.directoryCommand("--once").CombinedOutput()
+	out, err := s.tryDirectory()
 	require.NoError(s.t, err, "%s", out)
 }
 
@@ -154,14 +201,12 @@ func (s *site) served(user, name string) string {
 	return strings.Join(chunks, "\n\n")
 }
 
-// lease returns the note of the share's last whole pass.
-func (s *site) lease() string {
+// lease returns the start of the share's last whole pass, and the end of its lease.
+func (s *site) lease() [2]time.Time {
 	s.t.Helper()
-	page, err := importer.Over(s.client).ListPermissions(s.t.Context(), &picketv1.ListPermissionsRequest{OnlyNotes: true})
-	require.NoError(s.t, err)
-	note := page.GetSourceNotes()[connect.NotePrefix+"claims"]
-	require.NotEmpty(s.t, note)
-	return string(note)
+	note := s.note(s.t.Context(), "claims")
+	require.NotZero(s.t, note.Until)
+	return [2]time.Time{note.ReadAt, note.Until}
 }
 
 // isListed reports whether a report names a path, or a folder above it, as closed more.

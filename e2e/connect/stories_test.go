@@ -39,6 +39,7 @@ var stories = []struct {
 	{"ADenyDoesNotWaitForTheWalk", aDenyDoesNotWaitForTheWalk},
 	{"AReadChangesNoFile", aReadChangesNoFile},
 	{"OldTextGetsNoNewReaders", oldTextGetsNoNewReaders},
+	{"AFormerMemberGetsNothingNew", aFormerMemberGetsNothingNew},
 	{"PeoplesWordLiesOnTop", peoplesWordLiesOnTop},
 	{"ARefusedShareCloses", aRefusedShareCloses},
 	{"AWalkThatBreaksOffStillCloses", aWalkThatBreaksOffStillCloses},
@@ -367,6 +368,50 @@ func oldTextGetsNoNewReaders(s *site, c company) {
 	require.Zero(t, s.passWith(&meddler{}).Counts["rules_changed"])
 }
 
+// Ana leaves a group while the directory's connector is away. The group then gets an old file, a new one, or new text.
+func aFormerMemberGetsNothingNew(s *site, c company) {
+	t := s.t
+	s.domain.SetMember("legal", "cleo", true)
+	defer s.domain.SetMember("legal", "cleo", false)
+	s.write("opened.txt", secret, c.only("ben"))
+	s.write("edited.txt", letter, c.only("legal"))
+	for _, change := range []struct {
+		name string
+		make func()
+	}{
+		{"opened.txt", func() { s.admin.SetRules("opened.txt", c.only("legal")) }},
+		{"new.txt", func() { s.write("new.txt", secret, c.only("legal")) }},
+		{"edited.txt", func() { s.write("edited.txt", secret, "") }},
+	} {
+		s.domain.SetMember("legal", "ana", true)
+		s.write("closed.txt", letter, everyoneReads)
+		s.readDirectory()
+		s.pass()
+		s.stopAnswering()
+		s.domain.SetMember("legal", "ana", false)
+		change.make()
+		before := s.lease()
+		share := s.command("--once", "--every", "50ms")
+		require.NoError(t, share.Start())
+		rig.Eventually(t, "the share waits, or has ended", func() bool { return len(s.note(t.Context(), "claims").WaitsFor) > 0 || s.lease() != before })
+		require.NotEqual(t, secret, s.served("ana", change.name))
+		rig.Eventually(t, "status names the directory", func() bool {
+			out, _ := rig.Run(t, "status", "--dir", s.cluster.Dir)
+			return regexp.MustCompile(`claims +smb .* staff\n`).MatchString(out)
+		})
+
+		s.admin.SetRules("closed.txt", c.only("ben"))
+		rig.Eventually(t, "a closing doesn't wait", func() bool { return s.served("cleo", "closed.txt") == "" })
+		require.NotEqual(t, secret, s.served("ana", change.name))
+
+		s.readDirectory()
+		require.NoError(t, share.Wait())
+		require.Empty(t, s.served("ana", change.name))
+		require.Equal(t, secret, s.served("cleo", change.name))
+		s.startAnswering()
+	}
+}
+
 func peoplesWordLiesOnTop(s *site, c company) {
 	t := s.t
 	// The source's viewer would open a folder that is in use.
@@ -593,9 +638,11 @@ func anExportServesNothingUntilItIsConnected(s *site, c company) {
 	out, err := exec.CommandContext(t.Context(), rig.Binary(t), "import", "--dir", s.cluster.Dir, file).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	require.Contains(t, string(out), "only picket connect")
-	s.pass()
+	_, err = s.tryPass()
+	require.ErrorContains(t, err, "no connected directory has that domain")
 	require.Empty(t, s.served("ana", "a.txt")+s.served("ben", "b.txt"))
 	s.readDirectory()
+	s.pass()
 	for range 2 {
 		got := []string{s.served("ana", "a.txt"), s.served("ben", "a.txt"), s.served("ana", "b.txt"), s.served("ben", "b.txt")}
 		require.Equal(t, []string{"", secret, letter, ""}, got)
@@ -624,7 +671,7 @@ func anotherDomainEntersOnlyByAFreshTrust(s *site, _ company) {
 	s.readDirectory()
 	require.Equal(t, letter, s.served("zed", "a.txt"))
 	sambatest.OutwaitLease(t, s.client, "staff", func(flags ...string) ([]byte, error) {
-		out, err := s.directoryCommand(append(flags, "--once")...).CombinedOutput()
+		out, err := s.tryDirectory(flags...)
 		if err != nil {
 			err = fmt.Errorf("%w: %s", err, out)
 		}

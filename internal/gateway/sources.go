@@ -18,11 +18,12 @@ import (
 
 // A sourceNote has the dates in a connector's note, or in a feed's. Those formats belong to the package ingest.
 type sourceNote struct {
-	Kind   string    `json:"kind"`
-	ReadAt time.Time `json:"read_at"`
-	Until  time.Time `json:"until"`
-	Newest time.Time `json:"newest"`
-	Syncs  int       `json:"syncs"`
+	Kind     string    `json:"kind"`
+	ReadAt   time.Time `json:"read_at"`
+	Until    time.Time `json:"until"`
+	WaitsFor []string  `json:"waits_for"`
+	Newest   time.Time `json:"newest"`
+	Syncs    int       `json:"syncs"`
 }
 
 // sourceNotes parses each note once, since a feed's may have a megabyte, and status is polled.
@@ -51,6 +52,9 @@ func (s *sourceNotes) ages(notes map[string][]byte, now time.Time) (ages []*wire
 		case isConnected && note.Until.After(note.ReadAt):
 			age.Name, age.Kind = own, strings.ToValidUTF8(note.Kind, "")
 			age.AgeMicros, age.MaxLagMicros = max(0, now.Sub(note.ReadAt).Microseconds()), note.Until.Sub(note.ReadAt).Microseconds()
+			age.WaitsFor = note.WaitsFor
+		case isConnected && len(note.WaitsFor) > 0: // in its first pass
+			age.Name, age.Kind, age.AgeMicros, age.WaitsFor = own, note.Kind, 0, note.WaitsFor
 		case note.Newest.IsZero():
 			continue
 		case note.Syncs > 0:

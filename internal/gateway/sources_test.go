@@ -14,6 +14,17 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+func TestAShareThatWaitsNamesItsDirectoriesEvenInItsFirstPass(t *testing.T) {
+	then := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, note := range []connect.Note{{}, {ReadAt: then, Until: then.Add(time.Hour)}} {
+		note.Kind, note.WaitsFor = "smb", []string{"staff"}
+		stored, _ := json.Marshal(note)
+		ages := new(sourceNotes).ages(map[string][]byte{connect.NotePrefix + "claims": stored}, then)
+		require.Len(t, ages, 1)
+		require.Equal(t, "claims smb 0 [staff]", fmt.Sprint(ages[0].Name, " ", ages[0].Kind, " ", ages[0].AgeMicros, ages[0].WaitsFor))
+	}
+}
+
 func TestEachSourcesAgeComesFromItsNote(t *testing.T) {
 	then := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	lease, _ := json.Marshal(connect.Note{Format: 1, Kind: "smb", ReadAt: then, Until: then.Add(time.Hour)})

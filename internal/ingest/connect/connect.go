@@ -1,7 +1,7 @@
 // Package connect keeps a cluster in step with a source that has its own permissions, such as a file share or a directory.
 //
 // Each kind of source is a folder below this one, and implements [Source]. This package has what they share: the loop,
-// the names of principals (names.go), and the lease by which lag closes (lease.go).
+// the names of principals (names.go), the lease by which lag closes (lease.go), and the order of openings (order.go).
 package connect
 
 import (
@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"time"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/ingest/importer"
 )
@@ -53,7 +52,8 @@ var ErrLogin = errors.New("the login was refused")
 // Once makes one pass, and then renews the source's lease.
 func Once(ctx context.Context, config Config, source Source) (*Report, error) {
 	began := time.Now()
-	if err := checkUpgraded(ctx, config.Cluster); err != nil {
+	notes, err := readNotes(ctx, config.Cluster)
+	if err != nil {
 		return nil, err
 	}
 	report, err := source.Pass(ctx)
@@ -63,16 +63,11 @@ func Once(ctx context.Context, config Config, source Source) (*Report, error) {
 	if took := time.Since(began); took >= config.MaxLag {
 		return report, fmt.Errorf("the pass took %v, which is longer than --max-lag, so the source serves nothing yet", took.Round(time.Second))
 	}
-	return report, renew(ctx, config, source.Leased(), began)
-}
-
-// checkUpgraded refuses a cluster whose stores don't yet keep others from opening a connector's rows.
-func checkUpgraded(ctx context.Context, cluster importer.Cluster) error {
-	page, err := Patiently(ctx, cluster.ListPermissions, &picketv1.ListPermissionsRequest{OnlyNotes: true})
-	if err == nil && !page.GetDatesMissingRows() { // both came with wire.RulesProtocol
-		return errors.New("this needs every node to be upgraded: run picket upgrade finalize")
+	note := Note{ReadAt: began.UTC(), Until: began.Add(config.MaxLag).UTC()}
+	if directory, ok := source.(Directory); ok {
+		note.answer(directory, notes)
 	}
-	return err
+	return report, renew(ctx, config, source.Leased(), note)
 }
 
 // Run makes passes until the context ends or the login is refused, and tells the outcome of each. A report may be nil.

@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	rpc "connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/importer"
 )
 
 // All that a source grants passes through a leased membership, whose end each whole pass postpones. Every search compares that
@@ -27,18 +30,51 @@ type Note struct {
 	// ReadAt is when the last whole pass began, and Until when the source stops being served.
 	ReadAt time.Time `json:"read_at"`
 	Until  time.Time `json:"until"`
+
+	// A share sets Question in the midst of a pass, and WaitsFor has the directories that have yet to answer (order.go).
+	Question string   `json:"question,omitempty"`
+	WaitsFor []string `json:"waits_for,omitempty"`
+
+	// Domain and Trusts are a Directory's. Answers has, by the share, the questions that stood before the pass began.
+	Domain  string            `json:"domain,omitempty"`
+	Trusts  []string          `json:"trusts,omitempty"`
+	Answers map[string]string `json:"answers,omitempty"`
 }
 
-func renew(ctx context.Context, config Config, leased []Membership, readAt time.Time) error {
-	until := readAt.Add(config.MaxLag)
-	note, _ := json.Marshal(Note{Format: 1, Kind: config.URL.Scheme, ReadAt: readAt.UTC(), Until: until.UTC()}) // these types always encode
+func (n Note) encode(config Config) []byte {
+	n.Format, n.Kind = 1, config.URL.Scheme
+	encoded, _ := json.Marshal(n) // these types always encode
+	return encoded
+}
+
+// readNotes returns those of the connected sources, by their names. It refuses a cluster whose stores don't yet keep others
+// from opening a connector's rows.
+func readNotes(ctx context.Context, cluster importer.Cluster) (map[string]Note, error) {
+	page, err := Patiently(ctx, cluster.ListPermissions, &picketv1.ListPermissionsRequest{OnlyNotes: true})
+	if err != nil {
+		return nil, err
+	}
+	if !page.GetDatesMissingRows() { // both came with wire.RulesProtocol
+		return nil, errors.New("this needs every node to be upgraded: run picket upgrade finalize")
+	}
+	notes := map[string]Note{}
+	for source, stored := range page.GetSourceNotes() {
+		var note Note
+		if name, ok := strings.CutPrefix(source, NotePrefix); ok && json.Unmarshal(stored, &note) == nil {
+			notes[name] = note
+		}
+	}
+	return notes, nil
+}
+
+func renew(ctx context.Context, config Config, leased []Membership, note Note) error {
 	var changes []*picketv1.PermissionChange
 	for _, m := range leased {
-		row := &picketv1.Relationship{Object: m.Group, Relation: "member", Subject: m.Member, Until: timestamppb.New(until)}
+		row := &picketv1.Relationship{Object: m.Group, Relation: "member", Subject: m.Member, Until: timestamppb.New(note.Until)}
 		changes = append(changes, &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: row}})
 	}
 	resp, err := Patiently(ctx, config.Cluster.WritePermissions, &picketv1.WritePermissionsRequest{
-		Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: NotePrefix + config.Name, Authoritative: true, SourceNote: note,
+		Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: NotePrefix + config.Name, Authoritative: true, SourceNote: note.encode(config),
 	})
 	if err != nil {
 		return fmt.Errorf("renewing the source's lease: %w", err)

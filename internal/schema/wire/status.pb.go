@@ -487,7 +487,9 @@ type SourceAge struct {
 	// Since its last whole pass began, or since the date of its newest file.
 	AgeMicros int64 `protobuf:"varint,3,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
 	// The age at which it stops being served, or 0 if it never does.
-	MaxLagMicros  int64 `protobuf:"varint,4,opt,name=max_lag_micros,json=maxLagMicros,proto3" json:"max_lag_micros,omitempty"`
+	MaxLagMicros int64 `protobuf:"varint,4,opt,name=max_lag_micros,json=maxLagMicros,proto3" json:"max_lag_micros,omitempty"`
+	// The directories that must be read again before this share opens anything more.
+	WaitsFor      []string `protobuf:"bytes,5,rep,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *SourceAge) GetMaxLagMicros() int64 {
 		return x.MaxLagMicros
 	}
 	return 0
+}
+
+func (x *SourceAge) GetWaitsFor() []string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return nil
 }
 
 // What an index node holds, and what its machine has for it, in bytes.
@@ -681,13 +690,14 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\x10admin_key_record\x18> \x01(\fR\x0eadminKeyRecord\x12\x19\n" +
 	"\aarchive\x18\x82\x01 \x01(\tR\aarchive\x12-\n" +
 	"\x12archive_lag_micros\x18\x83\x01 \x01(\x03R\x10archiveLagMicros\x121\n" +
-	"\asources\x18\x96\x01 \x03(\v2\x16.picket.wire.SourceAgeR\asourcesJ\x04\b\x0e\x10\x0f\"x\n" +
+	"\asources\x18\x96\x01 \x03(\v2\x16.picket.wire.SourceAgeR\asourcesJ\x04\b\x0e\x10\x0f\"\x95\x01\n" +
 	"\tSourceAge\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1d\n" +
 	"\n" +
 	"age_micros\x18\x03 \x01(\x03R\tageMicros\x12$\n" +
-	"\x0emax_lag_micros\x18\x04 \x01(\x03R\fmaxLagMicros\"\x8f\x01\n" +
+	"\x0emax_lag_micros\x18\x04 \x01(\x03R\fmaxLagMicros\x12\x1b\n" +
+	"\twaits_for\x18\x05 \x03(\tR\bwaitsFor\"\x8f\x01\n" +
 	"\tShardSize\x12\x1a\n" +
 	"\bpostings\x18\x01 \x01(\x04R\bpostings\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x04R\acontent\x12 \n" +

@@ -494,6 +494,15 @@ func (m *SourceAge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WaitsFor) > 0 {
+		for iNdEx := len(m.WaitsFor) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WaitsFor[iNdEx])
+			copy(dAtA[i:], m.WaitsFor[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WaitsFor[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.MaxLagMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLagMicros))
 		i--
@@ -775,6 +784,12 @@ func (m *SourceAge) SizeVT() (n int) {
 	}
 	if m.MaxLagMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLagMicros))
+	}
+	if len(m.WaitsFor) > 0 {
+		for _, s := range m.WaitsFor {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2032,6 +2047,38 @@ func (m *SourceAge) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitsFor = append(m.WaitsFor, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

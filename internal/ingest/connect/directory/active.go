@@ -105,7 +105,7 @@ func (d *domain) addTrust(e *ldap.Entry) {
 	other := sidText(e.GetEqualFoldAttributeValue("securityIdentifier"))
 	if direction&outbound != 0 && areShown && attributes&crossOrganization == 0 && other != "" {
 		d.link(connect.Own(d.Name, trustedName), connect.Principal(other), false)
-		d.hasTrusts = true
+		d.trusted = append(d.trusted, other)
 	}
 }
 

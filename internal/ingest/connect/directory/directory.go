@@ -57,10 +57,15 @@ func New(config connect.Config, options Options) (*Source, error) {
 // Leased has the enabled accounts, and the domains that this one trusts, whose own directories may stay fresh while it lags.
 func (s *Source) Leased() []connect.Membership {
 	leased := []connect.Membership{{Group: connect.Lease(s.config.Name), Member: s.wanted.accounts}}
-	if trust := s.wanted.leasedTrust(); s.wanted.read.hasTrusts {
+	if trust := s.wanted.leasedTrust(); len(s.wanted.read.trusted) > 0 {
 		leased = append(leased, connect.Membership{Group: trust.group, Member: trust.member})
 	}
 	return leased
+}
+
+// Domains is that of connect.Directory.
+func (s *Source) Domains() (own string, trusted []string) {
+	return s.wanted.read.domain, s.wanted.read.trusted
 }
 
 // refresh reads the directory.

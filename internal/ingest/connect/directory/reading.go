@@ -15,8 +15,8 @@ type reading struct {
 	accounts []account
 	groups   []group
 	links    []link
-	// hasTrusts says that the domain's servers admit another's accounts.
-	hasTrusts bool
+	// trusted has the SIDs of the other domains whose accounts this one's servers admit.
+	trusted []string
 	// doubts has, by the reason, what the reading couldn't settle.
 	doubts map[string][]string
 }

@@ -4,12 +4,13 @@
 //
 //  1. Walk the server, and put up the gates that its rules call for (gates.go), the first of them on the way (walk.go).
 //  2. Bring a local copy up to date (copy.go, fetch.go).
-//  3. Walk again. Put up what the rules call for now, and shut each file that isn't in both walks as it is in the copy.
+//  3. Wait until the directories have been read anew, and walk again. Put up what the rules call for now, and shut each file
+//     that isn't in both walks as it is in the copy.
 //  4. Import the copy, by path. That carries retractions, holds and people's walls to wherever text has moved.
 //  5. Take down the gates that neither walk calls for.
 //
 // So text is served only under rules that were read after it, and under those that held between two sights of its stamp.
-// While steps 2 and 4 run, further walks put up gates, so that no closing waits for a large file or a converter.
+// While steps 2 to 4 run, further walks put up gates, so that no closing waits for a large file, a directory or a converter.
 // If nothing has changed, a pass is step 1 alone.
 package filetree
 
@@ -108,7 +109,7 @@ func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
 }
 
 func (p *pass) run(ctx context.Context) error {
-	if err := p.confirm(ctx); err != nil {
+	if err := p.witness(ctx); err != nil {
 		return err
 	}
 	if err := p.closeByLatest(ctx); err != nil {
@@ -126,8 +127,18 @@ func (p *pass) run(ctx context.Context) error {
 	return p.open(ctx)
 }
 
-// confirm makes one of the walks that a file's stamp must be in.
+// confirm comes before all that opens. It puts a pass of each directory between the first walk and a second one.
 func (p *pass) confirm(ctx context.Context) error {
+	if domain := p.server.Domain(); domain != "" {
+		if err := p.watching(ctx, func() error { return connect.AwaitDirectories(ctx, p.Config, domain) }); err != nil {
+			return err
+		}
+	}
+	return p.witness(ctx)
+}
+
+// witness makes one of the walks that a file's stamp must be in.
+func (p *pass) witness(ctx context.Context) error {
 	err := p.walk(ctx)
 	p.walks = append(p.walks, p.latest)
 	return err

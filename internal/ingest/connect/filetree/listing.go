@@ -18,6 +18,8 @@ type Server interface {
 	// It tells of entries as it goes, from any goroutine. A folder may still be refused afterwards.
 	// It returns an Unreadable if the server has answered, and refuses the account the whole tree or its rules.
 	Walk(ctx context.Context, wants func(name string) bool, found func([]*Entry)) error
+	// Domain returns the SID of the domain whose accounts the last walk's rules are for, or "" if they admit nobody.
+	Domain() string
 	// Open returns a reader for one goroutine.
 	Open(ctx context.Context) (Reader, error)
 }

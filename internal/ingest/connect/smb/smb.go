@@ -11,6 +11,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
@@ -26,6 +27,8 @@ type Server struct {
 	// which refuses, among others, those who may not traverse the folders above. No answer of a server tells which it does.
 	isWindows bool
 	share     string
+	// domain is as the last walk found it.
+	domain atomic.Value
 }
 
 // New checks the address, and doesn't reach the server yet.
@@ -34,7 +37,13 @@ func New(config connect.Config, isWindows bool) (*Server, error) {
 	if share == "" || strings.ContainsAny(share, `/\`) {
 		return nil, errors.New("the address must name one whole share, as smb://HOST/SHARE")
 	}
-	return &Server{config, isWindows, share}, nil
+	return &Server{Config: config, isWindows: isWindows, share: share}, nil
+}
+
+// Domain implements filetree.Server.
+func (s *Server) Domain() string {
+	domain, _ := s.domain.Load().(string)
+	return domain
 }
 
 // patience is how long a server may take over one step.

@@ -64,6 +64,7 @@ func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([
 	if err != nil {
 		return err
 	}
+	s.domain.Store(w.judge.domain)
 	w.queue = []folder{{Entry: &filetree.Entry{IsDir: true}, way: top}}
 	workers.Go(func() error { return w.work(ctx, first) })
 	for range walkers - 1 {
