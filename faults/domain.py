@@ -1,6 +1,7 @@
 """A real Samba domain with the user ana, the group claims, and one file on a share. It needs Debian's samba-ad-dc."""
 
 import os
+import socket
 import subprocess
 import tempfile
 import time
@@ -64,6 +65,9 @@ def run(*command):
 
 
 def directory_answers(conf):
+    with socket.socket() as probe:
+        if probe.connect_ex(("127.0.0.1", 636)):  # the connector's port
+            return False
     login = ["-H", "ldap://127.0.0.1", "-U", f"PICKET\\Administrator%{PASSWORD}", "--use-kerberos", "off"]
     return not subprocess.run(
         ["samba-tool", "group", "list", "--configfile", conf, *login], capture_output=True
