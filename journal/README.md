@@ -46,6 +46,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A gateway's packets, on machines of their own: a miss](a-gateways-packets.md)
 - [One command for a lost host](a-lost-host.md)
 - [A pod for each node](a-pod-for-each-node.md)
+- [A share waits for its directories](a-share-waits-for-its-directories.md)
 - [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
 - [What a write and an idle node cost](background-and-messages.md)
 - [Bugs found by the tests against real processes](bugs-e2e.md)
