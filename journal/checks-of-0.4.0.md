@@ -4,7 +4,7 @@ A model that wrote none of Picket listed the promises of the brief, the contract
 A checker in Python, which shares no code with Picket, replays the writes in its own model and judges each answer at its snapshot. It extends [the one of 0.3.1](checks-of-0.3.1.md).
 
 **No answer had a chunk that its snapshot forbids, and no acknowledged write was lost,** but for [the abandoned put behind a proxy](../docs/reference/reliability.md#what-no-system-can-tell), eight times.
-Of [four findings](#what-was-found), one is mended: an abandoned grant undid a revocation. The others have scripts, and two of those serve a connected file that its server refuses.
+Of [four findings](#what-was-found), two are mended: an abandoned grant undid a revocation, and a leaver was served a file that her old group got later. The others have scripts, and one of those serves a file that Samba refuses.
 
 ## The run
 
