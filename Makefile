@@ -148,7 +148,7 @@ $(GOLANGCI_LINT):
 release:
 	rm -rf dist/$(RELEASE)
 	go build -trimpath -ldflags '-X larkmoor.example/picket/internal/base/release.version=$(VERSION)' -o dist/$(RELEASE)/picket ./cmd/picket
-	cp -R .dockerignore LICENSE *.md docs examples packaging dist/$(RELEASE)/
+	cp -R .dockerignore LICENSE *.md docs examples faults journal packaging dist/$(RELEASE)/
 	mkdir -p dist/$(RELEASE)/proto/picket
 	cp -R proto/picket/v1 dist/$(RELEASE)/proto/picket/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
