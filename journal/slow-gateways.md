@@ -30,7 +30,9 @@ would make answers partial, and so does a store's slow disk, which may be about 
 
 **At full size a starved gateway came back too soon,** and answered in seconds. Reading the rule shows two ways. Little is stolen from an idle host, so it looked sound. And five gateways at 3,000 a second are over 85% busy,
 the more so since its own idle work was counted as their load, so it was recalled whatever its state. Now it spins on all of its cores for a second first, and returns only if its part of the load is at most 85% of what it got.
-A failed trial is repeated after ten seconds. Only peers that are 95% busy, or silent for two rounds, recall it untried. Trying it with real searches would cost those their time. This is tested only by rounds, not on a starved host.
+A failed trial is repeated after ten seconds. Only peers that are 95% busy, or silent for two rounds, recall it untried. Trying it with real searches would cost those their time.
+In one run on real processes, a cgroup held one of two gateways to 0.2 cores at 400 searches a second. It left after 3 s, stayed out for the other 25 s, and returned 9.5 s after the limit was lifted.
+Starved again, it was ready about 2 s after its peer was killed. A hypervisor's theft was not tried.
 
 **Not covered.** Slow links are tested only on a fake clock. If only one node lies outside a gateway's zone, it is the one keeper that counts, and its slowness is the gateway's too.
 

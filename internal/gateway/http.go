@@ -57,10 +57,7 @@ func (g *gateway) serve(ctx context.Context) error {
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute,
 		WriteTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute,
 		MaxHeaderBytes: admission.SmallRequest, ErrorLog: log.New(serverLog{g.Log}, "", 0),
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			g.Lanes.NoteConnection()
-			return sockets.WithCork(ctx, conn)
-		},
+		ConnContext: sockets.WithCork, ConnState: g.Lanes.NoteConnection,
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)

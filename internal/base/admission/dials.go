@@ -6,7 +6,8 @@ import "time"
 // wait at its own end, in order, and it dials for each of them. The lane sees only as many as it frees connections for,
 // which looks like callers who each wait for their answer. Meanwhile the handshakes take the processors at both ends.
 //
-// So connections count as what is asked for, when there are more of them than requests, and the excess counts as queued.
+// So the growth of the open connections counts as what is asked for, when it is more than the requests, and the excess
+// counts as queued. Probes and clients that keep no connection close as many as they make, so they add nothing.
 // While a caller dials, it is refused without delay: that frees a connection, and only free ones end its dialling.
 // journal/burst-of-connections.md has the measurements.
 
@@ -15,21 +16,21 @@ const fewestTaken = 16
 
 // dials follows the connections that count as one window's.
 type dials struct {
-	// count is of the round under way. rate, in connections a second, falls by half a round at most, since a busy
-	// gateway accepts them in bunches.
+	// count is of those made in the round under way, less those closed. rate, in connections a second, falls by half a
+	// round at most, since a busy gateway accepts them in bunches.
 	count int
 	rate  float64
 	// unsent estimates the requests that wait for a connection.
 	unsent int
 }
 
-// NoteConnection counts a new connection. Whose it is shows only later, so it goes to the caller that asked last.
-// Each caller then gets them in proportion to its requests.
-func (l *Lane) NoteConnection() {
+// NoteConnections takes 1 for a new connection, and -1 for one that has closed. Whose it is shows only later, so it goes
+// to the caller that asked last. Each caller then gets them in proportion to its requests.
+func (l *Lane) NoteConnections(change int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if w := l.askedLast; w != nil && (l.used[open] >= fewestTaken || w.isNarrow) {
-		w.dials.count++
+		w.dials.count += change
 	}
 }
 

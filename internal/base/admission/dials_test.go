@@ -25,6 +25,10 @@ func (s *site) useHTTP1() {
 
 // connect returns once a search has a connection, until it calls release.
 func (s *site) connect(gateway int) (release func()) {
+	if s.keepsNone {
+		s.lanes[gateway].NoteConnections(1)
+		return func() { s.lanes[gateway].NoteConnections(-1) }
+	}
 	if s.pools == nil {
 		return func() {}
 	}
@@ -59,7 +63,7 @@ func (p *pool) put() {
 func (s *site) shakeHands(gateway int) {
 	h, turn := s.gateways[gateway], s.pools[gateway].shaking
 	s.work(h, s.gatewayWork/100)
-	s.lanes[gateway].NoteConnection()
+	s.lanes[gateway].NoteConnections(1)
 	turn <- struct{}{}
 	defer func() { <-turn }()
 	time.Sleep(3 * s.gatewayWork / 8)
@@ -112,7 +116,7 @@ func TestDiallingBelowTheCapacityCausesNoRefusal(t *testing.T) {
 	})
 }
 
-// Something that never searches, such as a scanner, connects far more often than searches come.
+// Something that never searches makes far more connections than searches come, and leaves them open.
 func TestOthersConnectionsCauseNoRefusal(t *testing.T) {
 	simulateSite(t, func(t *testing.T, s *site) {
 		var o outcome
@@ -122,8 +126,8 @@ func TestOthersConnectionsCauseNoRefusal(t *testing.T) {
 			for range 5000 {
 				time.Sleep(time.Millisecond)
 				for _, lane := range s.lanes {
-					lane.NoteConnection()
-					lane.NoteConnection()
+					lane.NoteConnections(1)
+					lane.NoteConnections(1)
 				}
 			}
 		})
@@ -131,4 +135,32 @@ func TestOthersConnectionsCauseNoRefusal(t *testing.T) {
 		s.requests.Wait()
 		require.Zero(t, o.refused)
 	})
+}
+
+// Hosts that stall or are slow for a while cause no refusal (hosts_test.go), and connections that close don't change that.
+func TestConnectionsThatCloseAgainMakeNoStallAnOverload(t *testing.T) {
+	for name, probes := range map[string]int{"a client that keeps none": 50, "a scanner": 2000} {
+		t.Run(name, func(t *testing.T) {
+			simulateSite(t, func(t *testing.T, s *site) {
+				s.keepsNone, s.noise = name != "a scanner", 25*time.Millisecond
+				s.requests.Go(func() {
+					for range 14 * probes {
+						time.Sleep(time.Second / time.Duration(probes))
+						for _, lane := range s.lanes {
+							lane.NoteConnections(1)
+							lane.NoteConnections(-1)
+						}
+					}
+				})
+				var o outcome
+				s.offer(&o, 0.7, 6)
+				s.change(func() { s.gateways[0].slow(2, 2*time.Second) })
+				s.offer(&o, 0.7, 4)
+				s.change(func() { s.shard.stall(1200 * time.Millisecond) })
+				s.offer(&o, 0.7, 4)
+				s.requests.Wait()
+				require.Zero(t, o.refused)
+			})
+		})
+	}
 }

@@ -52,6 +52,8 @@ type site struct {
 	gateways []*host
 	shard    *host
 	pools    []*pool // or nil
+	// keepsNone has each search come on a connection of its own.
+	keepsNone bool
 	// A search costs its gateway and the shard so much, and each round meets so much noise, on average.
 	gatewayWork, shardWork, noise time.Duration
 	pressed                       time.Time
