@@ -7,7 +7,7 @@ One gateway on one core, with `init --tls`, did the same in four of nine runs, o
 That is what callers who each wait for their answer look like, and [patient admission](patient-admission.md) rightly refuses none of those. With no surge seen, the gate stayed open. Handshakes waited in a run queue of hundreds, and so revealed the burst slowly.
 Measuring the capacity leaves the bench's client some hundreds of connections, which at one gateway hid this, and at six are few.
 
-**Rule.** While 16 reads are open, new connections count as what is asked for, and those beyond the requests count as queued. A caller that dials is refused without the usual 100 ms, since only free connections end its dialling.
+**Rule.** While 16 reads are open, new connections, less those that close, count as what is asked for, and those beyond the requests count as queued. A caller that dials is refused without the usual 100 ms, since only free connections end its dialling.
 Anybody can connect, so connections make no overload unless a request has also waited 50 ms in the lane. Without that, a scanner caused refusals at 70% load.
 
 ## Each change
@@ -39,6 +39,23 @@ and the measured capacity was 247 to 641. In turn, in percent of it: inside 1 s,
 | all nine: connections | 1,700 to over 10,000 | 780 to 1,900 |
 | the answers' p99 | 1.0 to 5.0 s | 0.5 to 1.2 s |
 | never back to the healthy p99 | 4 runs | none |
+
+## Connections that close
+
+At first every new connection counted. A stall gives the 50 ms of waiting, and probes then made it an overload. A client that keeps no connection never let the estimate of its queue end, so each probe added to it for good.
+The model refused 94 to 1,289 searches at 70% load, where it had refused none. Only a pool that lacks connections makes their number grow, so closed ones are now subtracted.
+
+Two real gateways of one core had a capacity of about 800, on a machine with a load of 70 to 160. Each got 1,000 probes a second, and one stalled for 0.4, 0.4 and 0.9 s. These are refusals in 13 s.
+
+| searches a second | no connections count | all count | their growth counts |
+| --- | --- | --- | --- |
+| 560 | 0 | 264, 125 | 0, 0 |
+| 700 | | 2,188, 2,026 | 785, 0 |
+
+None refused any for stalls alone, for a client without keep-alive beside 20 probes a second, or when the other gateway stopped.
+
+In a burst, 66, 75 and 92% of the capacity were inside 1 s when all counted, and 58, 76, 82 and 97% when their growth did. Without the two changes to the gate it was 52, 58 and 66%, so those stay.
+Four more runs measured a capacity over 1,000, and so offered over 3,000 a second. They got 10 and 42% with those changes, and 3 and 8% without. Whether the driver's two cores caused that was not found out.
 
 ## Wrong guesses
 
