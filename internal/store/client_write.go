@@ -140,9 +140,13 @@ func (c *Client) doubt(term uint64) {
 
 // offer sends a command to the leader once, and waits for as long as it leads.
 func (c *Client) offer(ctx context.Context, way *route, command []byte, ahead *Ahead) (*wire.Outcome, error) {
+	date, err := c.date()
+	if err != nil {
+		return nil, err
+	}
 	leader, term, moved := c.knownLeader()
 	poll, witness := c.witness.Attest(&wire.PollRequest{})
-	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: c.date()}, way.carrier(leader)
+	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: date}, way.carrier(leader)
 	if carrier != leader {
 		req.RelayTo = uint32(leader + 1)
 	}

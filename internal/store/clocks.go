@@ -72,13 +72,27 @@ func (c *Clocks) Past(own int64, now time.Duration) int64 {
 }
 
 // Date is Past for a write, which must not be dated early either: a restore to an earlier time would have it.
-// So most of three or more replicas outvote a sender that is behind.
+// So most of three or more replicas outvote a sender that is behind, and there is no date, but 0, while it takes an
+// unheard replica to tell whether one is behind or the sender and the others are ahead.
 func (c *Clocks) Date(own int64, now time.Duration) int64 {
 	past, theirs := c.Past(own, now), c.Past(math.MaxInt64, now)
 	if len(c.readings) > 1 && theirs-past > outvoteBeyond.Microseconds() {
 		return theirs
 	}
+	if own-past > replica.DateTolerance.Microseconds() && c.ifUnheardAgreed(now)-past > outvoteBeyond.Microseconds() {
+		return 0
+	}
 	return past
+}
+
+// ifUnheardAgreed returns the time that a majority would have reached, if the unheard replicas had the latest clock.
+func (c *Clocks) ifUnheardAgreed(now time.Duration) int64 {
+	clocks, _ := c.read(now)
+	minority := (len(c.readings) - 1) / 2
+	if len(clocks) <= minority {
+		return 0
+	}
+	return clocks[minority]
 }
 
 // read returns the clocks that have been heard, earliest first, and the store's time floor.

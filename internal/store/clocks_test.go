@@ -61,3 +61,19 @@ func TestASlowReplyDoesNotSetTheTimeBack(t *testing.T) {
 	c.Hear(0, &wire.PollResponse{Clock: trueTime + 1e6}, time.Second, 9*time.Second)
 	require.Equal(t, trueTime+9e6, c.Past(trueTime+hour, 9*time.Second))
 }
+
+func TestAWriteHasNoDateWhileOnlyAnUnheardReplicaCanTellWhichClockIsWrong(t *testing.T) {
+	require.Zero(t, hear(3, 0, -hour, 0).Date(trueTime, 0))
+	require.Zero(t, hear(3, 0, 0, hour).Date(trueTime+hour, 0), "a fast host with a replica and the sender looks the same")
+	require.Zero(t, hear(5, 0, -hour, 0, 0).Date(trueTime, 0))
+	for name, c := range map[string]*Clocks{
+		"the last replica is heard":  hear(3, 0, -hour, 0, 0),
+		"a majority agrees":          hear(5, 0, -hour, 0, 0, 0),
+		"the floor tells":            hear(3, trueTime-60e6, -hour, 0),
+		"the sender has the earlier": hear(3, 0, 0, hour),
+	} {
+		require.Equal(t, trueTime, c.Date(trueTime, 0), name)
+	}
+	require.Equal(t, trueTime, hear(3, 0, 0, 0).Date(trueTime+hour, 0), "the replicas agree")
+	require.Equal(t, trueTime-500e3, hear(3, 0, -500e3, 0).Date(trueTime, 0), "revocations go on for as long as searches do")
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
@@ -76,6 +77,7 @@ type member struct {
 	addr   atomic.Value
 	dir    string
 	fs     vfs.FS
+	clock  clock.Clock
 	stop   func() error
 	ended  func() bool
 	server *transport.Server
@@ -154,7 +156,7 @@ func (g *group) start(i int) {
 	server := transport.NewServer(g.tls(name))
 	go func() { _ = server.Serve(listener) }()
 	config := store.Config{Name: name, Voters: g.names, Dir: m.dir, Machine: g.machine, Server: server, Dial: g.dialer(name),
-		LogKeep: g.logKeep, ScrubPause: g.scrubPause, FS: m.fs,
+		LogKeep: g.logKeep, ScrubPause: g.scrubPause, FS: m.fs, Clock: m.clock,
 		Log: slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", name)}
 	if _, timed := g.t.(*testing.B); timed {
 		config.Log = nil

@@ -1,38 +1,25 @@
 package sim
 
 import (
-	"maps"
-	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
 )
 
-// tiedTime returns the time by a slow clock that too few others outvote, or else the true time.
-// Such a clock is the gateway's beside a lone replica, or a replica's when the gateway has never heard a majority of sound ones.
-func (g *gateway) tiedTime(s token.Store) int64 {
-	if g.w.voters[s] == 1 {
-		return g.Now().UnixMicro()
-	}
-	heard := slices.Sorted(maps.Values(g.clockErrors[s]))
-	return g.w.trueTime() + min(0, heard[len(heard)-g.w.voters[s]/2-1]).Microseconds()
-}
-
-// noteTie has a write that has just arrived count as sent at its tiedTime, if that is behind and nothing can show it.
-// If the store's time floor is earlier still, all see just what they would if the sound clocks were ahead.
+// noteTie has a write that has just arrived count as sent at its gateway's time, if that is behind and nothing can show it.
+// If a lone replica's time floor is earlier still, both see just what they would if the replica's clock were ahead.
 // floor is the one that the gateway had heard, which may be out of date.
-func (n *node) noteTie(wr *write, tied, floor int64) {
-	if tied >= wr.sentAt {
+func (n *node) noteTie(wr *write, gatewayTime, floor int64) {
+	if n.w.voters[n.store] > 1 || gatewayTime >= wr.sentAt {
 		return
 	}
 	if view, err := n.replica.View(0); err == nil { // a leader takes writes before it serves views
 		floor = max(floor, view.Position.TimeFloor)
 		view.Close()
 	}
-	if tied >= floor-replica.DateTolerance.Microseconds() {
-		wr.sentAt = tied
+	if gatewayTime >= floor-replica.DateTolerance.Microseconds() {
+		wr.sentAt = gatewayTime
 	}
 }
 

@@ -27,8 +27,6 @@ type gateway struct {
 	process
 	fencer *fence.Fencer
 	clocks [2]*store.Clocks
-	// clockErrors has, by store and replica, the true error of each clock when it was last heard.
-	clockErrors [2]map[int]time.Duration
 	// floors has the time floor in each store's latest reply.
 	floors    [2]int64
 	mirror    *mirror.Mirror // nil while loading
@@ -48,7 +46,6 @@ func (g *gateway) start() {
 	g.fencer = fence.New(fence.Config{Replicas: g.w.voters, Poll: g.pollForFence, After: g.after,
 		Now: func() fence.Instant { return fence.Instant{Wall: g.Now().UnixMicro(), Elapsed: g.w.now} }})
 	g.clocks = [2]*store.Clocks{store.NewClocks(g.w.voters[0]), store.NewClocks(g.w.voters[1])}
-	g.clockErrors = [2]map[int]time.Duration{{}, {}}
 	g.resumeOrLoad()
 	g.keepSaved()
 	for _, s := range token.Stores {
@@ -67,12 +64,8 @@ func (p poller) Replicas() int { return p.w.voters[p.store] }
 func (p poller) Poll(index int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
 	attested, witness := p.witnesses[p.store].Attest(req)
 	to, sent := p.w.address(&p.process, p.store, index), p.w.now
-	var clockError time.Duration
 	call(&p.process, to, timeout, func(r *replica.Replica, reply func(*wire.PollResponse, error)) {
-		r.Poll(attested, func(resp *wire.PollResponse, err error) {
-			clockError = to.clockError
-			reply(resp, err)
-		})
+		r.Poll(attested, reply)
 	}, func(resp *wire.PollResponse, err error) {
 		if err == nil && !witness(resp) {
 			p.Poll(index, req, timeout, done)
@@ -80,7 +73,6 @@ func (p poller) Poll(index int, req *wire.PollRequest, timeout time.Duration, do
 		}
 		if err == nil {
 			p.clocks[p.store].Hear(index, resp, sent, p.w.now)
-			p.clockErrors[p.store][index] = clockError
 			p.floors[p.store] = resp.TimeFloor
 		}
 		if resp.GetLeader() > 0 {

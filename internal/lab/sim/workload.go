@@ -177,14 +177,14 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, p
 		g.after(pause, func() { g.offerWrite(wr, encoded, replicas, min(2*pause, time.Second)) })
 	}
 	date := g.clocks[wr.store].Date(g.Now().UnixMicro(), w.now)
-	if date == 0 { // a store.Client finds the leader by a fence, and so has heard a majority
+	if date == 0 { // a store.Client also waits to hear more replicas
 		retry()
 		return
 	}
-	tied, floor := g.tiedTime(wr.store), g.floors[wr.store]
+	own, floor := g.Now().UnixMicro(), g.floors[wr.store]
 	poll, witness := g.witnesses[wr.store].Attest(&wire.PollRequest{})
 	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.WriteResponse, error)) {
-		to.noteTie(wr, tied, floor)
+		to.noteTie(wr, own, floor)
 		queued, err := replica.NewWrite(encoded, date, func(outcome *wire.Outcome, err error) {
 			if err != nil {
 				reply(nil, err)
