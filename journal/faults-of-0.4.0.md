@@ -1,14 +1,14 @@
 # The fault scripts, power cuts, seeds and chaos before 0.4.0
 
 Everything here was run by a model that had written none of the product, on six cores that the runs shared, of an overloaded machine.
-No run showed a leak or a loss. The checkers were wrong three times, and the manual once.
+No run showed a leak or a loss. The checkers were wrong twice. A third failure was first put down to the checker too, and a review found it to be the product's.
 
 | check | commit | outcome |
 | --- | --- | --- |
 | 395 scripts of earlier bugs, without the 6 on overload | a19092c9 | 380 passed. 12 of the other 15 passed at 4f966f4c with more CPU, and 3 were replaced |
 | Nine kinds of restriction, over 16 ways to move a text | a19092c9 | All 144 stayed closed |
 | 12 power cuts on ext4, under load | a19092c9 | None of 3,046 writes or 3,066 trail entries was lost |
-| Seeds 4,000,000 to 4,019,999 of the simulation | a19092c9 | **Four failed**, by the model's fault. Three came in the first 3,000, so all were run with that mend |
+| Seeds 4,000,000 to 4,019,999 of the simulation | a19092c9 | **Four failed**: three by a write's date, and one by the model's fault. The three came in the first 3,000, and the rest were run with a looser check of dates, since withdrawn |
 | Those four, and 3,000 of the seeds | b7399908, with both mends | Passed, and the planted bugs are still caught |
 | `picket chaos --duration 30m --seed 4000068` | a19092c9 | **Failed**, by the rig's fault. No other check was broken, with 414 faults, 91,081 writes and 2,097,638 results |
 | `picket chaos --duration 20m --seed 4000069` | b7399908 | Passed, with 484 faults, 121,488 writes and 2,695,454 results |
@@ -33,6 +33,14 @@ Three use what 0.4.0 withdrew, and stop before their verdict. Each passed in a c
 - `review-answers-are-missing-from-the-history` expects a feed's move to raise a question. The copy moves a sentence between files, and keeps or releases its wall. It has no provisional retraction.
 - `purge-receipt-omits-cache-and-log` sets `--slow-search-text`. The copy logs slow searches without it, and still searches the log and the cache.
 
+A second model, which wrote none of the copies, ran each beside its original on d8c5631a, which has the three bugs.
+
+| script | original | copy | as strict? |
+| --- | --- | --- | --- |
+| preview | Fails | Fails, on the same id | Yes. It also checks that the retraction happened |
+| review | Fails | Fails | Not with `HOW=retraction`, which the copy takes for a wall's release. A variant that retracts a file and moves its text fails on d8c5631a with "its file is gone", and passes on 007bed65 |
+| purge | Fails, on the cache and the log | Fails, on the cache alone | For the cache. Only the withdrawn flag put text in the log, and `e2e/search_records_test.go` checks that it is refused |
+
 ## A slow replica that too few outvote
 
 Seeds 4000297, 4001301 and 4002831 dated a write early, by 0.9 s to nearly three hours. In each, the leader's clock was slow, the store's time floor was too old to convict it,
@@ -46,10 +54,23 @@ beside a fast replica and a fast gateway, and those two may be one host.
 | The gateway's clock breaks the tie | Not built. One fast host would then date writes late, which can hide a lost revocation from a gap |
 | Hold the write until a majority agrees | Not built. One dead replica and one wrong clock would stop revocations |
 | The leader trusts its own count over its wall clock | Not built. A leader that has just started has no count, and that cap is what ends a count that ran ahead |
-| **The earlier clock counts, as it did** | Chosen. The manual now says so, and the model expects that clock's time there, and only there |
+| The earlier clock counts, as it did | Chosen at first, in 609c651b, with a narrower promise and a looser model. Both are undone |
+| **Hold the write only in that tie** | Chosen, after a review |
 
-What remains: such a write is in a `restore --to` of a time before it was sent, and `audit changes` dates it early.
-The model still fails a build that dates by the slowest replica's clock: seeds 433 and 986 of the first 1,000.
+The review agreed that the gateway can't tell from what it has heard. But it can ask, and it can refuse.
+
+- The contract promises nothing of dates, and allows `unavailable` for clock uncertainty. The manual's promise is ours.
+- An early date reaches no search: expiry goes by the fence's interval. It only widens a gap. But the write is in a `restore --to` of a time before it was sent,
+  `explain --at` has it too soon, and `audit changes` misses it in the range where it belongs. Those are wrong answers. This is from reading the code.
+- The unheard replica need not be down. A sender that has just started may simply not have heard it yet.
+- Holding every write until a majority agrees would stop too much. `Clocks.Date` now gives no date only if it would be over 500 ms behind the sender's clock, and an unheard replica could move it.
+  The client then polls every replica and tries again, for the 10 s that any write has. A write from a sender that had heard only a minority used to go undated, for its leader to date. It now waits too.
+
+The cost: with one replica down since the sender started, and another slow by less than the floor's age, that sender's writes are refused, revocations included.
+So are those of a fast gateway beside a fast replica. Its searches are refused then already. The write is refused under a sound leader too, whose count would often have dated it rightly.
+
+On a real cluster with one replica stopped and one 6 s slow, a new gateway refused a search, and a revocation after 10 s. Once the third replica was back it took a write at once, with the right date.
+With the strict model, the three seeds fail without the change and pass with it.
 
 ## A survivor without the history
 
