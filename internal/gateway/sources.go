@@ -18,12 +18,27 @@ import (
 
 // A sourceNote has the dates in a connector's note, or in a feed's. Those formats belong to the package ingest.
 type sourceNote struct {
-	Kind     string    `json:"kind"`
-	ReadAt   time.Time `json:"read_at"`
-	Until    time.Time `json:"until"`
-	WaitsFor []string  `json:"waits_for"`
-	Newest   time.Time `json:"newest"`
-	Syncs    int       `json:"syncs"`
+	Kind   string    `json:"kind"`
+	ReadAt time.Time `json:"read_at"`
+	Until  time.Time `json:"until"`
+	Newest time.Time `json:"newest"`
+	Syncs  int       `json:"syncs"`
+
+	Question string            `json:"question"`
+	WaitsFor []string          `json:"waits_for"`
+	Domain   string            `json:"domain"`
+	Answers  map[string]string `json:"answers"`
+}
+
+const connectedPrefix = "connect."
+
+// awaited leaves out the directories that have answered or retired, which a share whose connector has died still names.
+func awaited(share string, notes map[string]sourceNote) []string {
+	own := notes[connectedPrefix+share]
+	return slices.DeleteFunc(slices.Clone(own.WaitsFor), func(name string) bool {
+		directory := notes[connectedPrefix+name]
+		return directory.Domain == "" || directory.Answers[share] == own.Question
+	})
 }
 
 // sourceNotes parses each note once, since a feed's may have a megabyte, and status is polled.
@@ -36,9 +51,8 @@ type sourceNotes struct {
 func (s *sourceNotes) ages(notes map[string][]byte, now time.Time) (ages []*wire.SourceAge) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	parsed := map[*byte]sourceNote{}
-	for _, name := range slices.Sorted(maps.Keys(notes)) {
-		stored := notes[name]
+	parsed, byName := map[*byte]sourceNote{}, map[string]sourceNote{}
+	for name, stored := range notes {
 		if len(stored) == 0 {
 			continue
 		}
@@ -46,15 +60,22 @@ func (s *sourceNotes) ages(notes map[string][]byte, now time.Time) (ages []*wire
 		if !isKnown && json.Unmarshal(stored, &note) != nil {
 			note = sourceNote{}
 		}
-		parsed[&stored[0]] = note
+		parsed[&stored[0]], byName[name] = note, note
+	}
+	s.parsed = parsed
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		note := byName[name]
 		age := &wire.SourceAge{Name: name, Kind: "import", AgeMicros: max(0, now.Sub(note.Newest).Microseconds())}
-		switch own, isConnected := strings.CutPrefix(name, "connect."); {
+		own, isConnected := strings.CutPrefix(name, connectedPrefix)
+		if isConnected {
+			age.WaitsFor = awaited(own, byName)
+		}
+		switch {
 		case isConnected && note.Until.After(note.ReadAt):
 			age.Name, age.Kind = own, strings.ToValidUTF8(note.Kind, "")
 			age.AgeMicros, age.MaxLagMicros = max(0, now.Sub(note.ReadAt).Microseconds()), note.Until.Sub(note.ReadAt).Microseconds()
-			age.WaitsFor = note.WaitsFor
-		case isConnected && len(note.WaitsFor) > 0: // in its first pass
-			age.Name, age.Kind, age.AgeMicros, age.WaitsFor = own, note.Kind, 0, note.WaitsFor
+		case isConnected && len(age.WaitsFor) > 0: // in its first pass
+			age.Name, age.Kind, age.AgeMicros = own, note.Kind, 0
 		case note.Newest.IsZero():
 			continue
 		case note.Syncs > 0:
@@ -62,7 +83,6 @@ func (s *sourceNotes) ages(notes map[string][]byte, now time.Time) (ages []*wire
 		}
 		ages = append(ages, age)
 	}
-	s.parsed = parsed
 	return ages
 }
 

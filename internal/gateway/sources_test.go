@@ -17,11 +17,31 @@ import (
 func TestAShareThatWaitsNamesItsDirectoriesEvenInItsFirstPass(t *testing.T) {
 	then := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for _, note := range []connect.Note{{}, {ReadAt: then, Until: then.Add(time.Hour)}} {
-		note.Kind, note.WaitsFor = "smb", []string{"staff"}
+		note.Kind, note.Question, note.WaitsFor = "smb", "word", []string{"staff"}
 		stored, _ := json.Marshal(note)
-		ages := new(sourceNotes).ages(map[string][]byte{connect.NotePrefix + "claims": stored}, then)
+		staff, _ := json.Marshal(connect.Note{Domain: "A"})
+		ages := new(sourceNotes).ages(map[string][]byte{connect.NotePrefix + "claims": stored, connect.NotePrefix + "staff": staff}, then)
 		require.Len(t, ages, 1)
 		require.Equal(t, "claims smb 0 [staff]", fmt.Sprint(ages[0].Name, " ", ages[0].Kind, " ", ages[0].AgeMicros, ages[0].WaitsFor))
+	}
+}
+
+// A share's connector that is killed while it waits leaves its note as it was.
+func TestADirectoryThatHasAnsweredIsNotWaitedFor(t *testing.T) {
+	then := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	notes := map[string][]byte{}
+	for name, note := range map[string]connect.Note{
+		"claims": {Question: "new", WaitsFor: []string{"abroad", "retired", "staff"}},
+		"abroad": {Domain: "B", Answers: map[string]string{"claims": "old", "other": "new"}},
+		"staff":  {Domain: "A", Answers: map[string]string{"claims": "new"}},
+	} {
+		note.ReadAt, note.Until = then, then.Add(time.Hour)
+		notes[connect.NotePrefix+name], _ = json.Marshal(note)
+	}
+	notes[connect.NotePrefix+"retired"] = []byte("{}")
+	sources := new(sourceNotes)
+	for range 2 {
+		require.Equal(t, []string{"abroad"}, sources.ages(notes, then)[1].WaitsFor)
 	}
 }
 
