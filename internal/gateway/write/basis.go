@@ -142,7 +142,7 @@ type arrival struct {
 	// read is when that was. known is what the gateway knew then, or a moment later. It is nil if there is a header.
 	read  time.Time
 	known *atomic.Pointer[token.Pair]
-	// landed is when a bare request reached this host, or earlier.
+	// landed is when a bare request reached this host. The kernel's count may make it a few ticks late, and a hold-up early.
 	landed time.Time
 	// inStall says that the gateway was not running then, so that the request lay unread while other gateways went on.
 	inStall bool
