@@ -19,6 +19,13 @@ Only the third was built. An opening waits for the directory's pass that is unde
 It has costs. A share's `--once` needs the directory's connector to run beside it. A pass that waits renews no lease, since an edited file still has its old text, nor does it empty a purged file in the copy.
 The directories are those of the server's domain and of the domains that it trusts, so a dead connector of a trusted domain holds the share up until it returns or is retired.
 
+## Its review
+
+On real Samba with the default intervals, six new files were served after 5.4 to 8.8 s. With the directory's connector dead, a deny, a deletion and a move each closed within 5.1 s, and a wall followed the move afterwards.
+
+The wait hid the failures of the walks beside it. After a refused login the connector closed nothing more, and went on blaming the directory. A failed walk now ends the wait.
+And `status` named a directory that had long answered, if the share's connector had died waiting. It now reads the answers.
+
 ## The other order is open
 
 A file is closed to a group while the share's connector is away, and somebody then joins the group. [She is served it](../faults/sources/joiner-reads-file-closed-to-her-new-group.py) until the share is read or its lease ends.

@@ -3,6 +3,7 @@
 package connect
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -40,6 +41,7 @@ var stories = []struct {
 	{"AReadChangesNoFile", aReadChangesNoFile},
 	{"OldTextGetsNoNewReaders", oldTextGetsNoNewReaders},
 	{"AFormerMemberGetsNothingNew", aFormerMemberGetsNothingNew},
+	{"AWaitHidesNoFailure", aWaitHidesNoFailure},
 	{"PeoplesWordLiesOnTop", peoplesWordLiesOnTop},
 	{"ARefusedShareCloses", aRefusedShareCloses},
 	{"AWalkThatBreaksOffStillCloses", aWalkThatBreaksOffStillCloses},
@@ -410,6 +412,30 @@ func aFormerMemberGetsNothingNew(s *site, c company) {
 		require.Equal(t, secret, s.served("cleo", change.name))
 		s.startAnswering()
 	}
+}
+
+// The directory's connector never returns, so only the share's own failure can end the pass.
+func aWaitHidesNoFailure(s *site, c company) {
+	t := s.t
+	s.account = "reader"
+	s.write("a.txt", letter, everyoneReads)
+	s.pass()
+	s.stopAnswering()
+	s.write("b.txt", secret, everyoneReads)
+	var said bytes.Buffer
+	share := s.command("--once", "--every", "50ms")
+	share.Stderr = &said
+	require.NoError(t, share.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- share.Wait() }()
+	rig.Eventually(t, "the share waits", func() bool { return len(s.note(t.Context(), "claims").WaitsFor) > 0 })
+
+	s.admin.SetRules("", c.only("ben"))
+	defer s.admin.SetRules("", everyoneAll)
+	rig.Eventually(t, "the pass ends", func() bool { return len(ended) > 0 })
+	require.Error(t, <-ended)
+	require.NotContains(t, said.String(), "canceled")
+	require.Contains(t, said.String(), "nothing is served")
 }
 
 func peoplesWordLiesOnTop(s *site, c company) {

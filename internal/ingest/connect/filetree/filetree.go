@@ -15,6 +15,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,11 +131,25 @@ func (p *pass) run(ctx context.Context) error {
 // confirm comes before all that opens. It puts a pass of each directory between the first walk and a second one.
 func (p *pass) confirm(ctx context.Context) error {
 	if domain := p.server.Domain(); domain != "" {
-		if err := p.watching(ctx, func() error { return connect.AwaitDirectories(ctx, p.Config, domain) }); err != nil {
+		if err := p.awaitDirectories(ctx, domain); err != nil {
 			return err
 		}
 	}
 	return p.witness(ctx)
+}
+
+// awaitDirectories may take for ever, so it ends as soon as closing fails, and says why.
+func (p *pass) awaitDirectories(ctx context.Context, domain string) error {
+	wait, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var failure error
+	err := p.watchingFor(ctx, func(err error) bool {
+		if failure = err; err != nil {
+			giveUp()
+		}
+		return err != nil
+	}, func() error { return connect.AwaitDirectories(wait, p.Config, domain) })
+	return cmp.Or(failure, err)
 }
 
 // witness makes one of the walks that a file's stamp must be in.
@@ -208,11 +223,16 @@ func (p *pass) checkFolder(ctx context.Context, v *view) error {
 
 // watching goes on closing what the server closes for as long as some work takes. The work must not use the walks or the view.
 func (p *pass) watching(ctx context.Context, work func() error) error {
+	return p.watchingFor(ctx, func(err error) bool { return errors.Is(err, connect.ErrLogin) }, work)
+}
+
+// watchingFor makes no further walk once isFatal has said so of the last one's outcome.
+func (p *pass) watchingFor(ctx context.Context, isFatal func(error) bool, work func() error) error {
 	watch, stop := context.WithCancel(ctx)
 	failed := make(chan error)
 	go func() {
 		var err error
-		for !errors.Is(err, connect.ErrLogin) && clock.Sleep(watch, p.Every) {
+		for !isFatal(err) && clock.Sleep(watch, p.Every) {
 			if err = p.walk(watch); err == nil {
 				err = p.closeByLatest(ctx)
 			} else if watch.Err() != nil {
