@@ -12,9 +12,9 @@ No run showed a leak or a loss. The checkers were wrong twice. A third failure w
 | Those four, and 3,000 of the seeds | b7399908, with both mends | Passed, and the planted bugs are still caught |
 | `picket chaos --duration 30m --seed 4000068` | a19092c9 | **Failed**, by the rig's fault. No other check was broken, with 414 faults, 91,081 writes and 2,097,638 results |
 | `picket chaos --duration 20m --seed 4000069` | b7399908 | Passed, with 484 faults, 121,488 writes and 2,695,454 results |
-| The scripts again, and the 144 moves as one more | 007bed65 | 388 of the first 389 passed, of 396. `stale-shard-passes-for-complete-after-restart` could not run: its gateway wasn't listening after a fixed sleep of 1 s |
+| The scripts again, and the 144 moves as one more | 007bed65 | 395 of 396 passed. `stale-shard-passes-for-complete-after-restart` could not run: its gateway wasn't listening after a fixed sleep of 1 s |
 | That script, and the five that shift a clock | dbe32a58 | Passed |
-| Seeds 1 to 1,000 and the planted bugs, with the strict check of dates | 6de12790, before its rebase | Passed, and all were caught |
+| Seeds 1 to 1,000, seeds 4,003,000 to 4,003,999 and the planted bugs, with the strict check of dates | 6de12790, before its rebase | Passed, and all were caught |
 
 ## The scripts
 
