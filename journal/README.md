@@ -23,6 +23,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 ## Consistency and writes
 
 - [A key held to a folder](a-key-held-to-a-folder.md)
+- [A typo at one snapshot](a-typo-at-one-snapshot.md)
 - [A load that changes nothing](confirming-a-document.md)
 - [The quorum fence against ReadIndex](fence-or-readindex.md)
 - [Fences for those who have nothing else to do](fences-for-the-idle.md)

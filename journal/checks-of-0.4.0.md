@@ -43,7 +43,7 @@ One of the two wipes of a zone found it killed already, and wiped nothing. The c
 | --- | --- | --- |
 | **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file, and [a script](../faults/limits/samba-keeps-deny-of-group-that-was-left.py) | The descriptor admits her. It has the same bytes once Samba admits her too, so [this stands as a limit](a-share-waits-for-its-directories.md#sambas-unix-list). To close it, a user's allow would have to be dropped wherever a group is denied |
 | **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file, and a script, which is now a test | Mended after these runs: [what opens a file waits for a later pass of the directory](a-share-waits-for-its-directories.md). The other order, of a joiner while the share's connector is dead, is open and has [a script](../faults/sources/joiner-reads-file-closed-to-her-new-group.py) |
-| **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times, and [a script](../faults/search/typo-stays-if-its-word-is-hidden-meanwhile.py) | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. To close it, each search whose suspect word gets no correction would be answered again after its survey, and the survey held to that snapshot. That changes the plan of a common search, and was not tried |
+| **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times, and [a script](../faults/search/typo-stays-if-its-word-is-hidden-meanwhile.py) | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. To close it, each search whose suspect word gets no correction would be answered again after its survey, and the survey held to that snapshot. [That is built](a-typo-at-one-snapshot.md), as a patch |
 
 The checker names and counts these three, and doesn't fail for them. It fails for the fourth.
 
