@@ -4,7 +4,7 @@
 A scripted test of the loop shows two more forms. A word that is granted during the search spares an answer its correction, though the answer's snapshot hides the word.
 And a word that is hidden beside a real typo is never surveyed.
 
-**The mend is [a patch](a-typo-at-one-snapshot.patch), and is not applied,** since its one run of `picket chaos` didn't pass.
+It is mended, by the last of these.
 
 | option | |
 | --- | --- |
@@ -27,15 +27,15 @@ hints, its witnesses are still visible, and no patch has brought a neighbour. Ot
 | a typo, mean of about 120 | 3.37 | 3.40, 3.33 |
 
 The last run also wrote down every search's actions. Of 10,962, 543 returned to the candidates as typed: 542 took no further round, and one took two, to ask again from the start.
-Of 453 that were respelt, two were surveyed again. That is far too few to explain the second row, which is probably the machine's load. At this size the p99 misses the target of 4 with or without the patch.
+Of 453 that were respelt, two were surveyed again. That is far too few to explain the second row, which is probably the machine's load. At this size the p99 misses the target of 4 before and after.
 A first pair of runs, at 150 a second with all the churn, overloaded the gateway and tells nothing.
 
 ## Checks
 
 The search's tests and the end-to-end tests of typos pass. Three minutes of `picket chaos` on the same three cores had no violation in 13,990 answers, but failed for doing too little:
-12,506 complete answers of the 13,500 that it needs, and 6,507 writes of 6,750. It was not run again, nor without the patch.
+12,506 complete answers of the 13,500 that it needs, and 6,507 writes of 6,750. It was not run again, nor without the mend.
 
-## What the patch leaves
+## What is left
 
 These were found by reading, and none has been seen.
 

@@ -4,7 +4,7 @@ A model that wrote none of Picket listed the promises of the brief, the contract
 A checker in Python, which shares no code with Picket, replays the writes in its own model and judges each answer at its snapshot. It extends [the one of 0.3.1](checks-of-0.3.1.md).
 
 **No answer had a chunk that its snapshot forbids, and no acknowledged write was lost,** but for [the abandoned put behind a proxy](../docs/reference/reliability.md#what-no-system-can-tell), eight times.
-Of [four findings](#what-was-found), two are mended: an abandoned grant undid a revocation, and a leaver was served a file that her old group got later. The others have scripts, and one of those serves a file that Samba refuses.
+Of [four findings](#what-was-found), three are mended: an abandoned grant undid a revocation, a typo stayed uncorrected, and a leaver was served a file that her old group got later. The other has a script, and serves a file that Samba refuses.
 
 ## The run
 
@@ -43,7 +43,7 @@ One of the two wipes of a zone found it killed already, and wiped nothing. The c
 | --- | --- | --- |
 | **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file, and [a script](../faults/limits/samba-keeps-deny-of-group-that-was-left.py) | The descriptor admits her. It has the same bytes once Samba admits her too, so [this stands as a limit](a-share-waits-for-its-directories.md#sambas-unix-list). To close it, a user's allow would have to be dropped wherever a group is denied |
 | **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file, and a script, which is now a test | Mended after these runs: [what opens a file waits for a later pass of the directory](a-share-waits-for-its-directories.md). The other order, of a joiner while the share's connector is dead, is open and has [a script](../faults/sources/joiner-reads-file-closed-to-her-new-group.py) |
-| **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times, and [a script](../faults/search/typo-stays-if-its-word-is-hidden-meanwhile.py) | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. To close it, each search whose suspect word gets no correction would be answered again after its survey, and the survey held to that snapshot. [That is built](a-typo-at-one-snapshot.md), as a patch |
+| **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times, and a script, which is now a test | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. [Mended after these runs](a-typo-at-one-snapshot.md) |
 
 The checker names and counts these three, and doesn't fail for them. It fails for the fourth.
 

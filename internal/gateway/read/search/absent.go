@@ -4,11 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"larkmoor.example/picket/internal/gateway/read/search/plan"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
-// A corrected answer says that nothing has the typed word, and that something has each correction. The survey learned both at an
-// earlier snapshot, so both are held to the answer's own.
+// A corrected answer says that nothing has the typed word, and that something has each correction. An uncorrected one says that
+// something has the word, or that nothing has a neighbour. The survey learned that at an earlier snapshot, so it is held to the answer's own.
 
 // recheckCorrections notes whether a verdict's snapshot hides a witness, and what it has that the survey of the typos lacked.
 func (s *search) recheckCorrections(v *verdict) {
@@ -24,18 +25,30 @@ func (s *search) recheckCorrections(v *verdict) {
 	}
 }
 
-// stillAbsent returns the suspects that neither a corrected search's results have, nor any document that was patched since
-// the survey. It also reports whether the corrections are otherwise sure to hold.
-func (s *search) stillAbsent(ctx context.Context, v *verdict, suspects []keyword.Spelling) (absent []keyword.Spelling, isSure bool) {
-	absent = s.keywords.absentFrom(s.response.Results, slices.Clone(suspects))
-	absent, isRead := s.absentFromPatched(ctx, s.corrected.typos, v.mayHaveTypos, absent)
-	return absent, isRead && !v.doubtsCorrections
+// checkCorrected follows a corrected response. A word is no typo if its results have it, or a document that was patched since the survey.
+func (s *search) checkCorrected(ctx context.Context, v *verdict) (plan.Faults, error) {
+	sp, of := &s.speller, s.corrected.typos
+	absent, isRead := s.absentFromPatched(ctx, of, v.mayHaveTypos, s.keywords.absentFrom(s.response.Results, slices.Clone(of.typos)))
+	if len(absent) == 0 {
+		return plan.NoTypo, nil
+	}
+	unseen, err := s.suspects(ctx, s.response.Results)
+	sp.suspects = slices.DeleteFunc(sp.typed.terms.Unsampled(sp.typed.text.words, nil), func(word keyword.Spelling) bool {
+		return !slices.Contains(absent, word) && (!slices.Contains(unseen, word) || slices.Contains(of.typos, word))
+	})
+	return plan.Doubted.If(!isRead || len(absent) < len(of.typos) || !s.surveyHolds(ctx, v, sp.suspects)), err
 }
 
-// mayHaveMissed reports whether a patch may have kept some of a typo's neighbours from a survey that has found none.
-func (s *search) mayHaveMissed(ctx context.Context, of *survey, neighbours []keyword.Spelling) bool {
-	absent, isRead := s.absentFromPatched(ctx, of, of.patched, slices.Clone(neighbours))
-	return of.hasUnread || !isRead || len(absent) < len(neighbours)
+// surveyHolds reports whether the attempt's survey settles all the suspects of an answer, at the answer's own snapshot.
+func (s *search) surveyHolds(ctx context.Context, v *verdict, suspects []keyword.Spelling) bool {
+	of := s.corrected.typos
+	if v.doubtsCorrections || !of.seeksAll(suspects) || len(of.typos) > 0 && !of.hints.Equal(v.hints) {
+		return false
+	}
+	return !slices.ContainsFunc(s.speller.choice.uncorrected, func(word string) bool { // a patch may have brought a neighbour
+		absent, isRead := s.absentFromPatched(ctx, of, v.mayHaveTypos, slices.Clone(of.neighbours[word]))
+		return of.hasUnread || !isRead || len(absent) < len(of.neighbours[word])
+	})
 }
 
 // absentFromPatched keeps the words that none of some patched documents has, and reports whether it could read all of those.

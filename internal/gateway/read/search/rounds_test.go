@@ -173,3 +173,20 @@ func TestASortedPageThatLacksACommonWordSurveysNoShard(t *testing.T) {
 		require.Equal(t, "Begin* Open*", waits)
 	})
 }
+
+// The slice and the page lack several words that are only rare, so the first survey has no neighbours of the last word.
+func TestAStrangeWordAfterManyRareOnesTakesOneMoreSurvey(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.putClaims(true)
+		s.mu.Lock()
+		words := []string{"amber", "birch", "cedar", "daisy", "ember", "fennel", "ginger", "hazel", "indigo"}
+		for _, word := range words {
+			s.putTexts(word, "a", nil, word)
+		}
+		s.indexed = s.latest()
+		s.mu.Unlock()
+		resp, waits := s.waits(&request{Text: strings.Join(words, " ") + " zzyzx", Limit: 1})
+		require.Len(t, resp.Results, 1)
+		require.Equal(t, "Begin** Survey*", waits)
+	})
+}

@@ -37,9 +37,7 @@ type survey struct {
 	// These have the terms that any chunk has.
 	samples map[keyword.Term]keyword.Sample
 	chunks  map[keyword.Term][]witness
-	// patched has the documents that the samples may lack, since they were patched during the search. awaited is the point
-	// of the version store that the shards must reach for other documents, if any.
-	patched *verdict
+	// awaited is the point of the version store that the shards must reach for relabelled documents, if any.
 	awaited token.Point
 	// isSure says that the user may see none of the sought words that it lacks. typos are those, on a first page.
 	isSure bool
@@ -159,7 +157,8 @@ func (s *search) recheckSurvey(ctx context.Context, of *survey) (found plan.Faul
 	if kept := s.speller.kept; len(kept) > 0 {
 		of.offerKept(kept)
 	} else if of.isSure && !of.offerFor(lacked) {
-		s.speller.suspects, found = lacked, plan.Suspects
+		seen := slices.DeleteFunc(slices.Clone(of.sought), func(word keyword.Spelling) bool { return of.chunks[word.Term] == nil })
+		s.speller.suspects, found = slices.Concat(lacked, seen), plan.Suspects // the first few get their neighbours surveyed
 	}
 	return found, err
 }
@@ -198,7 +197,5 @@ func (of *survey) keep(snap *gate.Snapshot, samples []keyword.Sample) {
 			of.samples[term], of.chunks[term] = sample, append(of.chunks[term], witness{c, passage})
 		}
 	}
-	d := of.differenceAt(snap)
-	of.awaited, of.patched = token.Point{History: snap.Token().Pair[token.Versions].History, Revision: d.awaited}, &verdict{snapshot: snap}
-	d.admit(of.patched, of.Search(), contentSet{})
+	of.awaited = token.Point{History: snap.Token().Pair[token.Versions].History, Revision: of.differenceAt(snap).awaited}
 }

@@ -1,12 +1,15 @@
 package search
 
 import (
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
 )
 
 // The shards index the only document with a word after each number of calls in turn.
@@ -168,4 +171,56 @@ func TestALaterPageNamesNoCorrectionOfWhichOnlyAnotherFormIsLeft(t *testing.T) {
 		require.NoError(s.t, err)
 		require.Empty(s.t, second.Corrections)
 	})
+}
+
+// Ana's document with a word is hidden or shown after each number of calls in turn, and the shards learn of it at once.
+// Whichever snapshot the answer names, it must be the one that a search gets while the stores stand still there.
+func TestCorrectionsAndTheirLackAreOfTheAnswersSnapshot(t *testing.T) {
+	for _, c := range []struct{ text, doc, from, to string }{
+		{"flodo", "flood", "a", "secret"},         // the word that was meant goes
+		{"hail flodo", "flood", "a", "secret"},    // likewise, with the survey beside the candidates
+		{"haul", "haul", "secret", "a"},           // the word as typed comes
+		{"haul zzyzx", "haul", "a", "secret"},     // a word goes that was no suspect
+		{"haul hial", "haul", "a", "secret"},      // likewise, beside a typo
+		{"hail xloode", "flooded", "a", "secret"}, // a guessed spelling has been searched for
+	} {
+		for calls := range 16 {
+			runScript(t, func(s *script) {
+				ask := func() *picketv1.SearchResponse {
+					resp, _ := s.waits(&request{Text: c.text, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD})
+					return resp
+				}
+				s.put("hail", "a", 1, 0)
+				s.put(c.doc, c.from, 1, 0)
+				still := map[uint64]*picketv1.SearchResponse{s.latest(): ask()}
+				s.mu.Lock()
+				moved := maps.Clone(s.states[s.latest()])
+				f := moved[c.doc]
+				f.folder = c.to
+				moved[c.doc], s.searches = f, 0
+				s.beforeSearch = func() {
+					if s.searches == calls {
+						s.states = append(s.states, moved)
+						s.indexed = s.latest()
+					}
+				}
+				s.mu.Unlock()
+				got := ask()
+				s.mu.Lock()
+				s.beforeSearch = nil
+				s.mu.Unlock()
+				still[s.latest()] = ask()
+
+				at, err := s.service.Tokens.Decode(got.Snapshot)
+				require.NoError(t, err)
+				revision := at.Pair[token.Permissions].Revision
+				if revision == s.latest() && c.from == "secret" {
+					return // a shard that answered before the grant may lag, and its document be missed
+				}
+				want := still[revision]
+				assert.Equal(t, want.Interpreted, got.Interpreted, "%q, after %d calls", c.text, calls)
+				assert.Equal(t, summary(want), summary(got), "%q, after %d calls", c.text, calls)
+			})
+		}
+	}
 }

@@ -59,11 +59,12 @@ const (
 	Respell
 	// Uncorrect does without corrections.
 	Uncorrect
+	// ReturnToTyped takes up the candidates as typed again, to judge them at a snapshot that is no older than the survey's.
+	ReturnToTyped
 
 	// These end it.
 
-	// ReturnToTyped takes the response that was made as typed, and GiveUp marks that as partial.
-	ReturnToTyped
+	// GiveUp takes the response that was made as typed, and marks it as partial.
 	GiveUp
 	Return
 )
@@ -113,7 +114,7 @@ const (
 	Unsurveyed
 	// Unconfirmed says that the choice of corrections rests on a guess, or has not been searched for.
 	Unconfirmed
-	// Doubted says that what the corrections rest on has changed since the survey.
+	// Doubted says that what the corrections, or the lack of any, rest on has changed since the survey.
 	Doubted
 	// NoTypo says that there is nothing to correct after all.
 	NoTypo

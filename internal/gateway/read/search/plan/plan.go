@@ -11,6 +11,7 @@
 //	Survey, RecheckSurvey, Choose, Respell, Choose
 //
 // after the Answer as typed, and then the same again from Recheck. There, Survey and Respell each wait for the index once.
+// If there is nothing to correct, ReturnToTyped takes the place of Respell, and doesn't wait.
 //
 // # Why it ends
 //
@@ -99,7 +100,7 @@ func (s *State) after(last Action, found Faults) Action {
 		return Choose
 	case Choose:
 		return s.afterChoice(found)
-	case ReturnToTyped, GiveUp, Return:
+	case GiveUp, Return:
 		return Return
 	default: // it has brought new candidates, or a newer snapshot
 		return Recheck
@@ -182,7 +183,7 @@ func (s *State) afterSurvey(found Faults) Action {
 		return CatchUpWithSurvey
 	case found.has(ShortSamples):
 		return TopUpSurvey
-	case found.has(NewHints) && s.spend(), found.has(Suspects):
+	case found.has(NewHints|Suspects) && s.spend():
 		return Survey
 	case found.has(Behind) && s.spend():
 		return AwaitSurveyed
@@ -196,9 +197,7 @@ func (s *State) afterChoice(found Faults) Action {
 	switch {
 	case found.has(Unconfirmed):
 		return Respell
-	case found.has(Doubted) && s.spend():
-		return Survey
-	case found.has(Doubted | Unsurveyed):
+	case found.has(Unsurveyed):
 		return GiveUp
 	case found.has(NoTypo):
 		return ReturnToTyped

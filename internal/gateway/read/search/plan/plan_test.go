@@ -27,18 +27,18 @@ func (sc script) play(s State) string {
 
 func TestScripts(t *testing.T) {
 	for want, sc := range map[string]script{
-		"Begin …":                                           {},
-		"Begin Recheck TopUp …":                             {Recheck: {CutOff | Ahead}},
-		"Begin Recheck Refence Recheck TopUp …":             {Recheck: {Unsure | CutOff, CutOff}},
-		"Begin Recheck Ask Recheck Weigh …":                 {Recheck: {NewHints | StaleWeights, StaleWeights}},
-		"Begin Recheck TopUpSamples …":                      {Recheck: {ShortSamples | StaleWeights}},
-		"Begin Recheck AwaitShards Ask …":                   {Recheck: {Behind | CutOff}},
-		"Begin Recheck Open RefenceForText …":               {Open: {Outdated, Outdated}},
-		"Begin Recheck Open Confirm TopUp …":                {Confirm: {CutOff}},
-		"Begin Recheck Open Confirm Count List …":           {Count: {Unlisted}},
-		"Begin … Reparse Ask …":                             {Answer: {StaleSettings | Suspects}},
-		"Begin … Survey RecheckSurvey GiveUp":               {Answer: {Suspects}, RecheckSurvey: {Unsurveyed}},
-		"Begin … Survey RecheckSurvey Choose ReturnToTyped": {Answer: {Suspects}, Choose: {NoTypo}},
+		"Begin …":                                             {},
+		"Begin Recheck TopUp …":                               {Recheck: {CutOff | Ahead}},
+		"Begin Recheck Refence Recheck TopUp …":               {Recheck: {Unsure | CutOff, CutOff}},
+		"Begin Recheck Ask Recheck Weigh …":                   {Recheck: {NewHints | StaleWeights, StaleWeights}},
+		"Begin Recheck TopUpSamples …":                        {Recheck: {ShortSamples | StaleWeights}},
+		"Begin Recheck AwaitShards Ask …":                     {Recheck: {Behind | CutOff}},
+		"Begin Recheck Open RefenceForText …":                 {Open: {Outdated, Outdated}},
+		"Begin Recheck Open Confirm TopUp …":                  {Confirm: {CutOff}},
+		"Begin Recheck Open Confirm Count List …":             {Count: {Unlisted}},
+		"Begin … Reparse Ask …":                               {Answer: {StaleSettings | Suspects}},
+		"Begin … Survey RecheckSurvey GiveUp":                 {Answer: {Suspects}, RecheckSurvey: {Unsurveyed}},
+		"Begin … Survey RecheckSurvey Choose ReturnToTyped …": {Answer: {Suspects}, Choose: {NoTypo}},
 
 		"Begin … Survey RecheckSurvey Choose Respell Choose …":                 {Answer: {Suspects}, Choose: {Unconfirmed}},
 		"Begin … Survey RecheckSurvey Choose Respell Choose … Uncorrect Ask …": {Answer: {Suspects, NoTypo}, Choose: {Unconfirmed}},
@@ -70,7 +70,7 @@ func TestStaleWeightsAreNeverAnswered(t *testing.T) {
 func TestOneBudgetEndsEverySearch(t *testing.T) {
 	paid := map[Action][]Faults{
 		Recheck: {Behind, NewHints, NewExempt}, Open: {Misled, Outdated}, Count: {NewHints},
-		Answer: {StaleSettings, Doubted}, RecheckSurvey: {NewHints, Behind}, Choose: {Doubted},
+		Answer: {StaleSettings, Doubted}, RecheckSurvey: {NewHints, Behind, Suspects}, Choose: {NoTypo},
 	}
 	for seed := range uint64(2000) {
 		random, s := rand.New(rand.NewPCG(seed, 1)), State{KeepsCorrections: seed%2 == 0}
