@@ -12,9 +12,15 @@ import (
 // mostGrants is how many paths an explanation lists.
 const mostGrants = 20
 
-// pastHistory reports whether a call asked about a snapshot that the cluster need no longer keep.
+// pastHistory reports whether a call asked about a snapshot that the cluster need no longer keep. Its revisions can be
+// much older than its time: a gateway that was paused in the middle of a read takes the time when it wakes.
 func (c *Checker) pastHistory(e *history.Event) bool {
-	return len(e.Presented) > 0 && e.End.Add(maxUncertainty).Sub(e.Presented[0].Time) > c.report.terms.HistoryKeep
+	if len(e.Presented) == 0 {
+		return false
+	}
+	at, keptFrom := e.Presented[0], e.End.Add(maxUncertainty-c.report.terms.HistoryKeep)
+	return at.Time < keptFrom ||
+		at.Permissions < c.permissionLog.ackedBefore(keptFrom) || at.Versions < c.versionLog.ackedBefore(keptFrom)
 }
 
 func (c *Checker) judgeExplanation(e *history.Event, req *picketv1.ExplainRequest, got *picketv1.ExplainResponse) {

@@ -227,6 +227,23 @@ func (s *script) explain(spoil func(*picketv1.ExplainResponse)) *history.Event {
 
 func unspoilt(*picketv1.ExplainResponse) {}
 
+// explainGone is told that a snapshot's history is gone.
+func (s *script) explainGone(at history.Point) *history.Event {
+	e := s.explain(unspoilt)
+	refuse(e, connect.CodeFailedPrecondition)
+	e.Reason, e.Presented = "HISTORY_GONE", []history.Point{at}
+	return e
+}
+
+// wakes returns the snapshot of a read whose gateway was paused after its fence, while something was written.
+func (s *script) wakes(after time.Duration, write func()) history.Point {
+	at := s.snapshot()
+	write()
+	s.wait(after)
+	at.Time = s.now
+	return at
+}
+
 var audits = []story{
 	{"a whole trail", nil, func(s *script) { s.whoSaw(true, s.shown()); s.verify(1) }},
 	{"who vouches for a lost trail", breaks(InTrail), func(s *script) { s.shown(); s.whoSaw(true) }},
@@ -287,6 +304,20 @@ var audits = []story{
 		breaks(Explains),
 		func(s *script) { s.explain(unspoilt).Presented = []history.Point{{Versions: 9}} },
 	},
+	{"an old snapshot is gone", nil, func(s *script) { at := s.snapshot(); s.wait(historyKeep); s.explainGone(at) }},
+	{"an old snapshot gets another error", breaks(Errors), func(s *script) {
+		at := s.snapshot()
+		s.wait(historyKeep)
+		refuse(s.explainGone(at), connect.CodeInternal)
+	}},
+	{"the present is gone", breaks(Errors), func(s *script) { s.wait(historyKeep); s.explainGone(s.snapshot()) }},
+	{"a woken gateway's old permissions are gone", nil, func(s *script) {
+		s.explainGone(s.wakes(historyKeep, func() { s.permit(revoke()) }))
+	}},
+	{"a woken gateway's old versions are gone", nil, func(s *script) { s.explainGone(s.wakes(historyKeep, func() { s.put(2) })) }},
+	{"a woken gateway's snapshot is gone too soon", breaks(Errors), func(s *script) {
+		s.explainGone(s.wakes(historyKeep-time.Second, func() { s.permit(revoke()); s.put(2) }))
+	}},
 }
 
 // backUp returns the stage at which a restore of the backup has been released.

@@ -16,6 +16,8 @@ import (
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )
 
+const historyKeep = 24 * time.Hour
+
 // script writes a history by hand. Each call takes a millisecond and follows
 // the last, and gets the answer of a faultless cluster unless a test edits it.
 type script struct {
@@ -144,7 +146,7 @@ func (s *script) window(kind history.Kind) {
 // check passes the history through a record's file form, and judges it.
 func (s *script) check(t *testing.T, terms history.Terms) *Report {
 	var file bytes.Buffer
-	terms.HistoryKeep = 24 * time.Hour
+	terms.HistoryKeep = historyKeep
 	recorder := history.NewRecorder(&file, terms, func(*history.Event) {})
 	for _, e := range s.events {
 		recorder.Add(e)

@@ -159,7 +159,7 @@ func (c *Checker) judgeCodes(e *history.Event) {
 			o.Code == connect.CodeNotFound && e.Kind == history.Get ||
 			o.Code == connect.CodeFailedPrecondition && strings.Contains(o.Message, "upgrade finalize") && needsFinalize(e) ||
 			o.Code == connect.CodeAborted && e.Kind == history.List ||
-			e.Kind == history.Explain && c.pastHistory(e)
+			o.Code == connect.CodeFailedPrecondition && o.Reason == "HISTORY_GONE" && e.Kind == history.Explain && c.pastHistory(e)
 		c.expect(Errors, e, ok, "%s answered %v, reason %q: %s", o.Gateway, o.Code, o.Reason, o.Message)
 	}
 }
