@@ -285,6 +285,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Fair shares at a gateway](fair-shares.md)
 - [The figures of 0.1.2](figures-of-0.1.2.md)
 - [The figures of release 0.3.1](figures-of-0.3.1.md)
+- [The figures of release 0.4.0](figures-of-0.4.0.md)
 - [The figures of release 0.1.0](figures-of-the-release.md)
 - [A burst that fills a gateway's own processors](full-gateway.md)
 - [What the full-size runs showed](full-size.md)
