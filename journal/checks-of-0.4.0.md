@@ -5,6 +5,7 @@ A checker in Python, which shares no code with Picket, replays the writes in its
 
 **No answer had a chunk that its snapshot forbids, and no acknowledged write was lost,** but for [the abandoned put behind a proxy](../docs/reference/reliability.md#what-no-system-can-tell), eight times.
 Of [four findings](#what-was-found), three are mended: an abandoned grant undid a revocation, a typo stayed uncorrected, and a leaver was served a file that her old group got later. The other has a script, and serves a file that Samba refuses.
+[A run of the final code](#the-final-code) found nothing new.
 
 ## The run
 
@@ -45,13 +46,33 @@ One of the two wipes of a zone found it killed already, and wiped nothing. The c
 | **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file, and a script, which is now a test | Mended after these runs: [what opens a file waits for a later pass of the directory](a-share-waits-for-its-directories.md). The other order, of a joiner while the share's connector is dead, is open and has [a script](../faults/sources/joiner-reads-file-closed-to-her-new-group.py) |
 | **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times, and a script, which is now a test | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. [Mended after these runs](a-typo-at-one-snapshot.md) |
 
-The checker names and counts these three, and doesn't fail for them. It fails for the fourth.
+In those runs the checker named and counted these three, and didn't fail for them. It failed for the fourth.
 
 **An abandoned bare grant undid a later revocation,** once in over 2,000 trials of promise 8, on 96dc6fa4. It had no basis, its caller gave up after 5 ms, and the connection stayed open, as behind a proxy.
 Another call's revocation was acknowledged as revision 386, and the grant is dated about 0.4 s later. `strace` was attaching to that gateway just then, which stops it and delays each of its system calls.
 
 The checker guessed from reading that `arrival.land` read its clock too late. The store's log bears that out: the grant was given the revocation's own revision as its basis. With delays
-in the gateway's system calls it leaked in 14 tries of 30, and in none of 30 once [it was mended](bugs/held-up-gateway-dates-a-write-late.md). The checker has not been run since.
+in the gateway's system calls it leaked in 14 tries of 30, and in none of 30 once [it was mended](bugs/held-up-gateway-dates-a-write-late.md).
+
+## The final code
+
+The whole check was run once more, on 189eebaa, with seed 595550 and 450 s of load where the first had 540. The machine's load average was 69 to 96 when sampled. **It passed.**
+A leaver who is served and a typo that stays uncorrected now count as failures. A share's pass by hand now has passes of the directory beside it.
+
+| | judged |
+| --- | --- |
+| Load | 39,698 reads and 26,058 writes, under 104 faults and 14 commands of an operator |
+| Snapshots | 19,452, with 226,178 results. All of 1,700 nearest chunks were found |
+| Typos, prefixes and exclusions | 2,860, of which 1,936 were of a hidden word |
+| Abandoned writes, revoked keys and purges | 1,382 |
+| Restrictions | 277 stories, with 8,047 reads that had to be refused |
+| Connected sources | 132 changes, 21,451 files served, and 1,441 empty reads in six outages past `--max-lag` |
+| Erasing | 136,115 words on no disk |
+| Overload | 9,490 calls shed, and 6,204 answered. All 105 acknowledged revocations held, and the slowest took 2.4 s. 2,798 puts of a flood were judged |
+| Planted violations | All 73 were caught |
+
+The abandoned put behind a proxy replaced a later one twice. The checker also excuses Samba's Unix list and the joiner, and met neither; both are still open.
+The three mended findings were rare before, so one run without them says little. Their own tests are the evidence.
 
 ## That the checker can fail
 
