@@ -47,3 +47,24 @@ These compare the medians of three runs. No cause was looked for.
 - **An index node's memory by vector** went from 256 to 282 MiB, just over 10%. By text it fell from 266 to 231.
 
 The median CPU a search is level: 1% less by vector, and 3% more by text. But the noise raised the release's, and in the quiet pair the final code took 8% and **18%** more.
+
+## Against the first version, 5888cfe
+
+It searches only by vector. These runs are half as long, on another machine, which was quiet: the cores waited 2 s at most. No search failed.
+The first version's generator was not compared with today's.
+
+```sh
+bin/picket bench --chunks 500000 --shards 4 --seed 48271993 --rate 2000 --warmup 2s --duration 5s --recall-samples 100
+```
+
+| commit | p99 | median | CPU a search | recall | violations | a revocation's p99 | new version searchable, p99 | load saved, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 7.97 | 2.41 | 5.214 | 0.9930 | 0 | 8.03 | 22 | 2.8 |
+| final | 17.26 | 9.03 | 4.033 | 0.9820 | 0 | 16.91 | 475 | 5.5 |
+| first | 7.97 | 2.52 | 5.373 | 0.9900 | 0 | 9.27 | 23 | 2.7 |
+| final | 15.39 | 8.41 | 3.762 | 0.9890 | 0 | 14.22 | 436 | 5.4 |
+| first | 10.26 | 2.36 | 5.224 | 0.9930 | 0 | 8.86 | 27 | 2.8 |
+| final | 14.27 | 8.20 | 3.679 | 0.9900 | 0 | 13.23 | 390 | 5.1 |
+
+At this size the final code takes 28% less CPU a search, and **is slower than the first version:** 1.9 times at the p99, 3.5 times at the median, 1.6 times for a revocation,
+and 1.9 times to load. The corpus is a three-hundredth of the full one, so these runs say nothing of full size.
