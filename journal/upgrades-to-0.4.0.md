@@ -38,6 +38,8 @@ still loses calls, and nothing sets the period. **No new code helps the stop of 
 Afterwards each of the 391 users saw the same documents, with the same best chunk, but for the feed's old id, which `finalize --preview` had listed. The revoked key was refused, the hold stopped a purge,
 the export had lost no row, and `audit verify` passed.
 
+[At full size](where-the-time-goes.md#the-fourth-cluster), near capacity and a zone at a time, the upgrade refused 16% of searches.
+
 ## Every release's data
 
 The tests open saved data and backups of all six releases, but no archive that a release wrote. So each binary made the cluster above afresh, without the feed, and with no hold under 0.1.0.

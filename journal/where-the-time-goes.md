@@ -131,7 +131,22 @@ The bench reported one title "withheld without cause" in two runs, both times of
 ## The third cluster
 
 Seed 606, loaded by the new code, with three zones of equal thirds. The release wasn't timed on these machines. Other tenants came in waves: a handshake's p99 was 6 to 487 ms, and one gateway lost 60% of its time for minutes.
-Each figure is one run. No answer broke a promise, but none was compared with exact search. [The manual](../docs/performance.md) has the last build's runs (33374ba8, with dc0d5485 on the index nodes).
+Each figure is one run. No answer broke a promise, but none was compared with exact search. These are the last build's runs (33374ba8, with dc0d5485 on the index nodes). Loading took 11.5 minutes until saved, and 14.6 until merged.
+
+| a second | median, all users | p99 of the worst-served kind | inside 80 ms | handshake's p99 | CPU for one, all nodes, ms |
+| --- | --- | --- | --- | --- | --- |
+| by words, 2,000 | 27 | 151 | 98% | 11 | 23.5 |
+| by words, 3,000 | 31 | 148 | 96% | 11 | 19.5 |
+| the same | 40 | 1.2% refused | 78% | 108 | 20.2 |
+| the same | 38 | 2.8% refused | 81% | 161 | 19.6 |
+| by words, 3,750 | 67 | 13% refused | 55% | 487 | 16.8 |
+| by words, with `--search-box`, 1,500 | 70 | 1,240 | 54% | 54 | 34.5 |
+| by vector, 3,000 | 34 | 425 | 90% | 41 | 18.8 |
+| by vector, with the library, 1,500, while tables of cells were being built | 27 | 153 | 97% | 33 | 42.2 |
+| the same, 3,000, next | 44 | 885 | 82% | 154 | 22.7 |
+| by both, 1,500 | 39 | 559 | 89% | 26 | 43.3 |
+| by both, with the library, 1,000 | 101 | 1,383 | 39% | 10 | 78.6 |
+| `GetDocument`, 1,000 | 11 | 59 | | 15 | 19.5 |
 
 | median; p99 of the worst-served kind; the index's CPU a search | first build, 5d006f85 | last build |
 | --- | --- | --- |
@@ -177,3 +192,53 @@ Before the permission store was mended the first 20 s had 116, but 4,130 searche
 2. Does an upgrade from 0.3.1 at 2,000 searches a second refuse any?
 3. Is the burst mended, with real handshakes and six gateways?
 4. What is the recall at this size?
+
+## The fourth cluster
+
+Seed 707, on Zen 3 hosts without AVX-512, where the same search takes about a fifth more CPU than on the third. 0.3.1 loaded it, in 13.6 minutes until saved and 18.6 until merged, and was timed. It was then upgraded, and timed again an hour later.
+So the two didn't take turns. Index nodes and stores ran 03b29e38 (two replaced ones d9c3d9eb). Gateways ran 97bfcdae, and the final 189eebaa for the last run by words at each rate and the last two at 3,000 by vector and 1,500 by both.
+Four machines were lost on the way, two of them stores with 6 GB free. Each came back empty, and caught up. No answer of 0.4.0 broke a promise. Two of 0.3.1 had a title withheld without cause.
+
+| median; p99 of the worst-served kind, or the share that failed | 0.3.1 | 0.4.0 |
+| --- | --- | --- |
+| words, 2,000, first run after loading or converting | 83% | 66% |
+| words, 3,000, the run after that | 29% | 24% |
+| words, 2,000 | 40; 268. 54; 246. 46; 432 | [the manual](../docs/performance.md): better twice, and **about 2 s twice** |
+| its CPU | 26.8 to 29.1 | level |
+| words, 3,000 | 53%, 53%, 71% | 1 to 14% |
+| vector, 1,500 | 35; 145. 33; 73. 39; 375 | better |
+| its index's CPU | 24 to 25 | 22, and **33 in the two runs that followed one by both** |
+| vector, 3,000 | 14% | 0 to 18% |
+| vector, library, 1,000, and the index's CPU | 57; 271, and 50 | better, and 33 |
+| both, 750, and the index's CPU | 34; 281. 35; 261. 50; 972, and 53 to 56 | better, and 47 to 49 |
+| both, 1,500 | 28% | **no gain** |
+| both, library, 500, and the index's CPU | 67; 1,114, and 105 | a little better, and 87 |
+| `GetDocument` | 21; 103 | better |
+| a new version searchable at 2,000 by words, p99 | 217 to 273 | **twice as late or more** |
+
+**Where the time goes,** in the best run at each rate. The limit is still 9 ms for the typical search, and 26 for the p99. Shards' replies weren't timed one by one this time, so the table has no "half, 90%, last".
+
+| ms | 0.3.1, words, 2,000 | words, 2,000 | words, 3,000 | vector, 1,500 | both, 750 |
+| --- | --: | --: | --: | --: | --: |
+| **typical search** | 54 | 30 | 64 | 24 | 28 |
+| the index's rounds; text; the trail; outside the handler | 27; 14; 2; 9 | 17; 2; 5; 5 | 34; 4; 11; 10 | 12; 1; 5; 5 | 17; 1; 4; 4 |
+| **mean of the slowest 1%** | 262 | 124 | 1,571 | 63 | 98 |
+| admission; the index's rounds; the recheck | 0; 106; 6 | 0; 41; 3 | 570; 178; 647 | 0; 33; 9 | 0; 74; 3 |
+| serial rounds: median; p99 | | 2; 4 | | | |
+| **gateways, %:** computing; sending; disk; other tenants; idle | 30; 37; 1; 3; 28 | 31; 37; 1; 1; 30 | 38; 38; 1; 6; 17 | 24; 33; 1; 0; 42 | 23; 29; 1; 1; 46 |
+| **index machines, %:** the same | 28; 17; 2; 5; 47 | 27; 12; 0; 0; 60 | 37; 14; 0; 0; 48 | 37; 13; 0; 0; 50 | 26; 10; 0; 1; 63 |
+
+**The burst is mended,** by [counting connections](burst-of-connections.md), though only one run of three met both shares. The capacities were 2,827, 2,590 and 2,517.
+
+**The upgrade refused 16% of 2,000 searches a second,** over seven minutes, with the Go client. I restarted a zone's twenty index nodes at once, and not one node at a time as the manual says, which would have taken about 45 minutes.
+My wrong guess was that this is the same for each shard. But on these hosts 2,000 is about three quarters of the capacity, so a third can't be spared. Refusals also went on between the zones, and during `finalize`.
+The permission store's machines were then 75 to 82% busy, its writes fell behind, and **a revocation's p99 was 21 s.** In a second run, at 1,500 during the gateways' reloads, it was 29 s, and 3% of searches failed.
+No answer was wrong. A profile of the store was flat, with 45% of a core in applying writes. Why the backlog lasted is not known. New postings took about 15 minutes more.
+
+**What stands in the way,** in order:
+
+1. **Gateways.** They are 70% busy at 2,000 by words, over half of it sending. Without a zone, the other four had 6 to 10% idle. [The churn](what-is-left-of-the-churn.md) has little more to give.
+2. **A full gateway's recheck.** In the last run at 2,000 by words, the slowest 1% spent 942 of their 1,336 ms in it, while the busiest gateway had 7% idle. It usually takes 3. What it waits for wasn't found. 0.3.1 showed nothing like it at that rate.
+3. **One full shard.** At 3,000 by vector and 1,500 by both, index machines were 33 and 44% idle in the mean, but all three replicas of one shard had none, and it wasn't the same shard twice. Other tenants took only a tenth of those. Merges on all three at once are a suspect, unproven.
+4. **The scan.** By vector it is half of an index node's CPU, with AVX2.
+5. **The permission store has too little slack** at this churn, as the upgrade showed.
