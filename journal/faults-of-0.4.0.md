@@ -1,7 +1,7 @@
 # The fault scripts, power cuts, seeds and chaos before 0.4.0
 
 Everything here was run by a model that had written none of the product, on six cores that the runs shared, of an overloaded machine.
-No run showed a leak or a loss. The checkers were wrong twice. A third failure was first put down to the checker too, and a review found it to be the product's.
+No run showed a leak or a loss. The checkers were wrong three times. Another failure was first put down to the checker too, and a review found it to be the product's.
 
 | check | commit | outcome |
 | --- | --- | --- |
@@ -15,6 +15,10 @@ No run showed a leak or a loss. The checkers were wrong twice. A third failure w
 | The scripts again, and the 144 moves as one more | 007bed65 | 395 of 396 passed. `stale-shard-passes-for-complete-after-restart` could not run: its gateway wasn't listening after a fixed sleep of 1 s |
 | That script, and the five that shift a clock | dbe32a58 | Passed |
 | Seeds 1 to 1,000, seeds 4,003,000 to 4,003,999 and the planted bugs, with the strict check of dates | 6de12790, before its rebase | Passed, and all were caught |
+| `picket chaos --duration 30m --seed 4000070`, on eight cores of its own | d9c3d9eb | Stopped after 12 minutes, for newer code. It had **five violations**, [by the checker's fault](bugs/chaos-dates-woken-snapshot-by-its-time.md) |
+| The same | 189eebaa, the final product code | **Failed** with three of that kind and no other. The mended checker passes its record: 893 faults, 266,731 writes and 6,140,924 results |
+| `picket chaos --duration 5m --seed 4000071` | 189eebaa | Passed, with 153 faults |
+| Two runs of 3 and 4 minutes, on three busy cores | the mend of typos, and 03b29e38 | No violation, but both **failed** their floors of answers and writes |
 
 ## The scripts
 
@@ -91,6 +95,6 @@ The rig now asks the cluster when a node exits with those words. `TestANodeThatA
 ## Not tried
 
 - The scripts' controls, and power cuts on XFS or Btrfs, or with a planted bug.
-- `picket chaos` at its full pace. The runs had about 40 and 85 writes a second of the 150 that it asks for. In the first, 78,176 queries were refused or unanswered, beside 204,593 answers.
-- 30 minutes of `picket chaos` after the rig's mend, and a run with `--upgrade-from`.
+- `picket chaos` at its full pace. The first two runs had about 40 and 85 writes a second of the 150 that it asks for. In the first, 78,176 queries were refused or unanswered, beside 204,593 answers.
+- `picket chaos` with `--upgrade-from`. The scripts and the 20,000 seeds on the final code.
 - A gateway's lost trail in a list that names a problem: that optional check had no observation in either run.

@@ -68,3 +68,5 @@ bin/picket bench --chunks 500000 --shards 4 --seed 48271993 --rate 2000 --warmup
 
 At this size the final code takes 28% less CPU a search, and **is slower than the first version:** 1.9 times at the p99, 3.5 times at the median, 1.6 times for a revocation,
 and 1.9 times to load. The corpus is a three-hundredth of the full one, so these runs say nothing of full size.
+
+The final code's `--by both`, which ran out of time above, later finished alone on a busy machine with 10 s timed: a p99 of 33 ms, recall of 0.999, and no violation.

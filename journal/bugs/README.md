@@ -12,7 +12,6 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Any issuer passed for Entra](any-issuer-passes-for-entra.md)
 - [The retention deleted the last sound snapshot](archive-prunes-last-sound-snapshot.md)
 - [A bulk retraction missed what was put meanwhile](bulk-retraction-misses-what-is-put-meanwhile.md)
-- [Chaos took a woken gateway's old snapshot for a new one](chaos-dates-woken-snapshot-by-its-time.md)
 - [A clause's number beside two prices was a price](clause-beside-two-prices-is-a-price.md)
 - [A clause's number took the sign of the sum beside it](clause-number-beside-a-sum-matches-another.md)
 - [create-key-ignores-request-id](create-key-ignores-request-id.md)
@@ -1382,6 +1381,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 ## Tests and checks
 
+- [Chaos took a woken gateway's old snapshot for a new one](chaos-dates-woken-snapshot-by-its-time.md)
 - [A run of chaos left its stale file unchecked](chaos-leaves-stale-file-unchecked.md)
 - [A hold missed the parts of a file that had a twin](hold-misses-file-that-has-a-twin.md)
 - [An interrupted list of restrictions ended differently](interrupted-apply-ends-differently.md)

@@ -9,4 +9,5 @@
 - **Fix.** A snapshot is also too old if a write that it lacks was acknowledged more than `history_keep` ago. Only `HISTORY_GONE` is excused now, where any error was.
 - **Test.** The stories of a woken gateway in `TestEachViolationIsCaughtAndNothingElse`. A build that stalled searches just before the pause, and kept asking about
   slow answers, showed it after two faults in 150 s, with revisions 14.6 and 17.3 s older than their time. Its record has 29 violations by the old rule and none by the new.
+  The same seed showed it again at 189eebaa, a second after another left-behind fault. That record too passes by the new rule, which a second reader has checked.
 - **Cost.** None. The product is unchanged.
