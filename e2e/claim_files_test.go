@@ -124,9 +124,10 @@ func TestClaimFilesKeepTheirRestrictionsThroughRenamesAndARestore(t *testing.T) 
 		}
 		f := files[random.IntN(len(files))]
 		if !f.isStruck && random.IntN(3) > 0 {
-			for i, chunk := range s.get("ana", f.id).GetDocument().GetChunks() {
+			read := s.get("ana", f.id)
+			for i, chunk := range read.GetDocument().GetChunks() {
 				if strings.Contains(strings.ToLower(chunk.GetText()), f.word) {
-					s.strike(f.id, uint32(i))
+					s.strikeIn(f.id, read.GetVersion(), uint32(i))
 				}
 			}
 			f.isStruck = true

@@ -67,9 +67,15 @@ func callWith(t *testing.T, c *rig.Cluster, key, procedure, body string) string 
 func allMethods() (all []protoreflect.MethodDescriptor) {
 	protoregistry.GlobalFiles.RangeFilesByPackage("picket.v1", func(file protoreflect.FileDescriptor) bool {
 		for s := range file.Services().Len() {
+			var its []protoreflect.MethodDescriptor
 			methods := file.Services().Get(s).Methods()
 			for m := range methods.Len() {
-				all = append(all, methods.Get(m))
+				its = append(its, methods.Get(m))
+			}
+			if methods.ByName("Hold") != nil { // first, since after a retraction its answer depends on how far erasure has got
+				all = append(its, all...)
+			} else {
+				all = append(all, its...)
 			}
 		}
 		return true

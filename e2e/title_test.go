@@ -26,7 +26,12 @@ var titleShape = cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gatew
 // strike retracts one chunk of a document's first version.
 func (s session) strike(id string, chunk uint32) string {
 	s.t.Helper()
-	retraction := &pb.Retraction{DocumentId: id, Chunks: []uint32{chunk}, ExpectedVersion: new(uint64(1))}
+	return s.strikeIn(id, 1, chunk)
+}
+
+func (s session) strikeIn(id string, version uint64, chunk uint32) string {
+	s.t.Helper()
+	retraction := &pb.Retraction{DocumentId: id, Chunks: []uint32{chunk}, ExpectedVersion: &version}
 	saved, err := s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{retraction}})
 	require.NoError(s.t, err)
 	return saved.GetToken()

@@ -56,3 +56,11 @@ Neither was seen to fail. They were found by reading.
 `TestSearchesByWordsAreRightWithLongVectors` needs more than ten observations of two rules, and had one of each on a single processor.
 I first let a run go on until the checker had counted enough. That was wrong: the checker judges nothing past a call that is still open, and its counts stood still for 40 s.
 Now the load's weigher also asks for one result, and makes up 15 such answers if its time was too short. One processor then gave 15 and 17. It still fails the run's floor of answered searches, which is a promise, and stays.
+
+## The first whole runs
+
+On 32 cores with a warm cache, the script passed in 18 and 15 minutes. The third run, on the same product code, failed three tests:
+
+- The test of claim files retracted from version 1, which a file that was renamed after a restore doesn't have. It now names the version that it read.
+- The twin clusters of the confined key differed in a hold's `partly_erased`, when the hold came after a retraction that only one had erased yet. The services' order was random, and the hold now comes first.
+- One of the chart's pods was never scheduled, after being turned down at first. The likely cause is that the scheduler missed the binding of its claim, which wasn't reproduced. It now tries such a pod again within 30 s.

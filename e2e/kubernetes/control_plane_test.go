@@ -82,7 +82,8 @@ current-context: test`, apiServer, certificate, c.token, namespace))
 		return c.call("GET", "/readyz", "", nil) == nil
 	})
 	shared := []string{"--kubeconfig=" + kubeconfig, "--leader-elect=false", "--secure-port=0"}
-	start("kube-scheduler", shared...)
+	// A pod whose claim is bound while the scheduler turns it down can otherwise wait five minutes for its next try.
+	start("kube-scheduler", append(shared, "--pod-max-in-unschedulable-pods-duration=1s")...)
 	start("kube-controller-manager", append(shared, "--kube-api-qps=500", "--pvclaimbinder-sync-period=1s",
 		"--controllers=statefulset,job,disruption,serviceaccount,garbagecollector,persistentvolume-binder,pvc-protection,endpointslice")...)
 	return c
