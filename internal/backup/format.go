@@ -35,7 +35,7 @@ import (
 
 const (
 	// Later formats have the layout of format 1, and records that the releases before them would misread.
-	format = 7
+	format = 8
 	// checkedFrom is the first format whose manifest has a checksum.
 	checkedFrom  = 4
 	manifestFile = "manifest.json"

@@ -19,8 +19,8 @@ import (
 const (
 	// unfinalizedFormat is that of a cluster which still has the protocol of release 0.3.0.
 	unfinalizedFormat = 5
-	// loadsFormat is that of wire.LoadsProtocol, and rulesFormat that of wire.RulesProtocol.
-	loadsFormat, rulesFormat = 6, 7
+	// These are the formats of wire.LoadsProtocol, wire.RulesProtocol and wire.MendsProtocol.
+	loadsFormat, rulesFormat, mendsFormat = 6, 7, 8
 	// laterRelease stands first among the parts of an archive's entry in a later format. Release 0.3.0 reads no format
 	// there, and stops at this part, which is missing. It can still read the entry itself, which may be its fence.
 	laterRelease = partFolder + "/needs-picket-0.3.1-or-later"
@@ -32,8 +32,10 @@ func formatUnder(protocol uint32) int {
 		return unfinalizedFormat
 	case protocol < wire.RulesProtocol:
 		return loadsFormat
+	case protocol < wire.MendsProtocol:
+		return rulesFormat
 	}
-	return rulesFormat
+	return mendsFormat
 }
 
 // formatSoFar returns that of all records that have been read before the call.

@@ -10,7 +10,10 @@ import (
 // Protocol numbers everything that nodes must agree on: frames, messages, formats, and what each command does to a
 // store. This is the newest that the binary speaks. Raise it in any release that changes one of those, and never
 // decide by it what to do: package protocol says what the cluster may use.
-const Protocol = 8
+const Protocol = 9
+
+// MendsProtocol is that of release 0.4.1. It gates all that the release changes in messages, records and commands' effects.
+const MendsProtocol = 9
 
 // RulesProtocol is the first in which a move ends its old id, and revocations and ends travel as departures. It came with
 // release 0.4.0, as did all that it gates.
