@@ -191,7 +191,8 @@ func theirPinIsStricter(p pair) (bool, error) {
 	}
 	onlyWeLack := func(wish *wire.PermissionPin_Wish) bool {
 		i := slices.IndexFunc(theirs.Wishes, func(other *wire.PermissionPin_Wish) bool { return other.Source == wish.Source })
-		return wish.LackedSince != 0 && onlyWeLetIn(wish.Source) && (i < 0 || theirs.Wishes[i].LackedSince == 0 || theirs.Wishes[i].LackedSince > wish.LackedSince)
+		return wish.LackedSince != 0 && onlyWeLetIn(wish.Source) && (i < 0 || theirs.Wishes[i].LackedSince == 0 ||
+			theirs.Wishes[i].LackedSince > wish.LackedSince || wish.Removed && !theirs.Wishes[i].Removed)
 	}
 	return slices.ContainsFunc(ours.Agreed, onlyWeLetIn) || slices.ContainsFunc(ours.Wishes, onlyWeLack) || bytes.Compare(capOf(theirs), capOf(ours)) < 0, nil
 }

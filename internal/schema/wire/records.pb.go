@@ -2874,7 +2874,13 @@ type PermissionPin_Wish struct {
 	// From protocol 8: when the source's files first lacked the row, in microseconds since 1970, or 0 if they have it.
 	LackedSince int64 `protobuf:"varint,9,opt,name=lacked_since,json=lackedSince,proto3" json:"lacked_since,omitempty"`
 	// Of a kept membership, from protocol 8: the source that took its member out of the group, if that is known.
-	LeftBy        string `protobuf:"bytes,10,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
+	LeftBy string `protobuf:"bytes,10,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
+	// From protocol 9: the source's last word is that it doesn't ask for this, even if that came in a load in doubt.
+	Dropped bool `protobuf:"varint,11,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// From protocol 9: it said so by a removal, which it may never repeat.
+	Removed bool `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"`
+	// Of a clearance, from protocol 9: the level that the source has lowered since the pin was made, and may give back.
+	LoweredFrom   uint32 `protobuf:"varint,13,opt,name=lowered_from,json=loweredFrom,proto3" json:"lowered_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2977,6 +2983,27 @@ func (x *PermissionPin_Wish) GetLeftBy() string {
 		return x.LeftBy
 	}
 	return ""
+}
+
+func (x *PermissionPin_Wish) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *PermissionPin_Wish) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *PermissionPin_Wish) GetLoweredFrom() uint32 {
+	if x != nil {
+		return x.LoweredFrom
+	}
+	return 0
 }
 
 type VersionCommand_Put struct {
@@ -4364,7 +4391,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x03(\tR\x04path\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\xa6\x05\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\xfd\x05\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
@@ -4378,7 +4405,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"keptLevels\x1a9\n" +
 	"\tKeptLevel\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\x1a\x96\x02\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x1a\xed\x02\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
@@ -4390,7 +4417,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\apartial\x18\b \x01(\bR\apartial\x12!\n" +
 	"\flacked_since\x18\t \x01(\x03R\vlackedSince\x12\x17\n" +
 	"\aleft_by\x18\n" +
-	" \x01(\tR\x06leftBy\"\xd9\x1c\n" +
+	" \x01(\tR\x06leftBy\x12\x18\n" +
+	"\adropped\x18\v \x01(\bR\adropped\x12\x18\n" +
+	"\aremoved\x18\f \x01(\bR\aremoved\x12!\n" +
+	"\flowered_from\x18\r \x01(\rR\vloweredFrom\"\xd9\x1c\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +

@@ -334,7 +334,7 @@ func (s *slot) capClearance(level int) {
 	if s.strength() > level {
 		s.replace(clearance(keys.ByHand, level))
 	}
-	s.dropRequest(keys.ByHand)
+	s.allowAtMost(level)
 	if level > s.strength() {
 		s.deferEdit(clearance(keys.ByHand, level), notSentSince)
 	}

@@ -20,18 +20,22 @@ func (w *writer) withoutRaising(change *picketv1.PermissionChange) *picketv1.Per
 // decideClearance sets a user's level.
 func (s *slot) decideClearance(e edit) {
 	if e.byHand() {
-		s.dropRequest(keys.ByHand)
+		s.allowAtMost(e.strength())
 	}
-	if allowed := min(e.strength(), s.allowedClearance()); allowed > s.strength() {
-		s.replace(clearance(e.source, allowed)) // the user had this much under their old name, or before a stale load
+	most := s.mostClearanceBy(e.source)
+	if allowed := min(e.strength(), most); allowed > s.strength() {
+		s.replace(clearance(e.source, allowed)) // the user had this much under their old name, before a stale load, or by this source
 	}
 	confirms := e.byHand() && !s.protocol3 // as a lowering does: a restore may have lost the feed's higher one
 	switch want, have := e.strength(), s.strength(); {
 	case want < have, want == have && confirms:
 		s.close(e)
 		s.setClearance(e)
+		if s.isLacking(e.source) {
+			s.requestOf(e.source).LoweredFrom = uint32(most)
+		}
 	case want == have && !s.insists(e):
-		s.agree(e.source)
+		s.lack(e)
 		if s.present {
 			s.adopt(e.source)
 		}
@@ -43,6 +47,19 @@ func (s *slot) decideClearance(e edit) {
 		s.replace(e)
 		s.reopen(e.source)
 	}
+}
+
+// allowAtMost follows a person's word on a clearance, which replaces what any source could have given back.
+func (s *slot) allowAtMost(level int) {
+	s.dropRequest(keys.ByHand)
+	for _, request := range s.pin.GetWishes() {
+		request.LoweredFrom = min(request.LoweredFrom, uint32(level))
+	}
+}
+
+// mostClearanceBy is the highest that a pin lets one source give.
+func (s *slot) mostClearanceBy(source string) int {
+	return max(s.allowedClearance(), int(s.requestOf(source).GetLoweredFrom()))
 }
 
 // setClearance is replace. But a person who leaves a user part of what feeds gave grants

@@ -323,7 +323,8 @@ func (s *slot) agree(source string) {
 
 // close pins the slot before an edit takes access away, unless a source only takes back what was its own.
 func (s *slot) close(e edit) {
-	// Whoever closes it agrees, unless the load is in doubt and the pin is older.
+	// Whoever closes it agrees, unless the pin is older.
+	wasClosedToIt := s.closedTo(e.source)
 	s.keepsPins = s.keepsPins && s.pin.GetClosed() && !e.protocol2
 	feeds := s.others(e.source, keys.ByHand, keys.ExportedHand, keys.Kept)
 	if e.byHand() || len(feeds) > 0 {
@@ -331,21 +332,25 @@ func (s *slot) close(e edit) {
 		pin.Closed, pin.Reopened, pin.Agreed = true, false, nil
 		s.dropRequest(keys.ByHand)
 		for _, request := range pin.Wishes {
-			request.Reason, request.Reserves, request.LackedSince = uint32(notSentSince), false, 0
+			request.Reason, request.Reserves, request.LackedSince, request.LoweredFrom = uint32(notSentSince), false, 0, 0
 			request.Restricts = request.Restricts && !bytes.Equal(request.Target, s.target)
 		}
 		for _, source := range feeds {
 			s.deferEdit(edit{source: source, present: true, target: s.target}, notSentSince)
 		}
 	}
-	s.agree(e.source)
+	if wasClosedToIt {
+		s.lack(e)
+	} else {
+		s.agree(e.source)
+	}
 }
 
 // adopt makes a feed a source of the grant that it has too. It takes over from a person, and from the
 // source that release 0.1.0 is presumed to have had, so that the grant ends when it leaves the feed.
 // The source "folders" takes over from nobody.
 func (s *slot) adopt(source string) {
-	if !s.inDoubt() || !s.closedTo(source) {
+	if (!s.inDoubt() || !s.closedTo(source)) && !s.isLacking(source) {
 		s.dropRequest(source)
 	}
 	switch {
@@ -368,6 +373,7 @@ func (s *slot) withdraw(e edit) {
 		s.reserve(e.source)
 	case s.inDoubt() && s.fact.Relation == keys.Level && s.has(e.source) && s.closedTo(e.source):
 		s.deferEdit(clearance(keys.ByHand, s.allowedClearance()), notSentSince) // the current file gives this much back
+		s.noteDropped(e)
 	case s.requestOf(e.source) != nil:
 		s.lack(e)
 	}
@@ -405,7 +411,7 @@ func (s *slot) decideGrant(e edit) {
 		}
 		if e.byHand() { // what is granted back belongs again to the feeds that have it
 			for _, request := range slices.Clone(s.pin.GetWishes()) {
-				if !onlyBringsWalls(request) {
+				if stillAsks(request, e.clock) {
 					s.adopt(request.Source)
 				}
 			}

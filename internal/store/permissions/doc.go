@@ -31,8 +31,8 @@
 //	no grant            granted               -                      -                     granted           closed
 //	granted             the feed is a         the feed is no source; no grant, or closed   -                 closed
 //	                    source, hand is not   the last one ends it   if other feeds had it
-//	closed              defer                 agreed after 30 days   agreed                granted, with     closed
-//	                                          (lacked.go)                                  the feeds of old
+//	closed              defer                 agreed after 30 days   as if it lacks it     granted, with the closed
+//	                                          (lacked.go)                                  feeds that have it
 //	closed, and this    granted; other feeds  -                      -                     as above          closed
 //	feed has agreed     still wait
 //	------------------  --------------------  ---------------------  --------------------  ----------------  ---------------

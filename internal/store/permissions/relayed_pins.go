@@ -99,6 +99,8 @@ func (s *slot) addRequest(theirs *wire.PermissionPin_Wish, ours *slot) {
 	} else {
 		request.LackedSince = max(request.LackedSince, theirs.LackedSince)
 	}
+	request.Dropped, request.Removed = request.Dropped && theirs.Dropped, request.Removed && theirs.Removed
+	request.LoweredFrom = min(request.LoweredFrom, theirs.LoweredFrom)
 	namesOtherFolder := s.fact.Relation == keys.Parent && !bytes.Equal(request.Target, theirs.Target)
 	request.Restricts, request.Reserves = request.Restricts || theirs.Restricts || namesOtherFolder, request.Reserves || theirs.Reserves
 	if s.fact.Relation == keys.Level && theirs.Present && bytes.Compare(theirs.Target, request.Target) < 0 {

@@ -32,11 +32,13 @@ type cell struct {
 	// reopened says that a feed has granted the row again, so that it is closed only to those that were waiting.
 	closed, reopened bool
 	// deferred has, by source, why its edit waits. "unsent" is for a feed that only had the row when it was closed.
+	// dropped has those of them whose last word was that they don't have it.
+	dropped  set
 	deferred map[string]string
 }
 
 func newCell(sources ...string) cell {
-	c := cell{sources: set{}, agreed: set{}, keptFrom: set{}, deferred: map[string]string{}}
+	c := cell{sources: set{}, agreed: set{}, keptFrom: set{}, dropped: set{}, deferred: map[string]string{}}
 	for _, source := range sources {
 		c.sources[source] = true
 	}
@@ -79,7 +81,18 @@ func (c *cell) agree(a action) {
 	}
 }
 
+// drop is for a feed that lacks or removes the row.
+func (c *cell) drop(a action) {
+	switch {
+	case !c.isClosedTo(a), a.complete && !a.inDoubt:
+		c.agree(a)
+	case c.deferred[a.by] != "" || !a.inDoubt:
+		c.deferred[a.by], c.dropped[a.by] = "unsent", true
+	}
+}
+
 func (c *cell) grant(a action) {
+	maps.DeleteFunc(c.dropped, func(feed string, _ bool) bool { return c.deferred[feed] == "" || feed == a.by && a.verb == "has" })
 	switch granted := len(c.sources) > 0; {
 	case a.verb == "lifts":
 		if c.deferred[a.by] == "pinned" {
@@ -88,7 +101,10 @@ func (c *cell) grant(a action) {
 	case a.verb == "has" && c.isClosedTo(a):
 		c.deferred[a.by] = "pinned"
 	case a.verb == "has" && a.by == hand && len(c.deferred) > 0:
-		*c = newCell(slices.Concat(slices.Collect(maps.Keys(c.sources)), slices.Collect(maps.Keys(c.deferred)))...)
+		maps.DeleteFunc(c.deferred, func(feed, _ string) bool { return c.dropped[feed] })
+		if *c = newCell(slices.Concat(slices.Collect(maps.Keys(c.sources)), slices.Collect(maps.Keys(c.deferred)))...); len(c.sources) == 0 {
+			c.sources[hand] = true
+		}
 	case a.verb == "has" && granted:
 		if a.by != hand && !c.sources[a.by] {
 			c.sources = c.sources.without(hand)
@@ -100,13 +116,12 @@ func (c *cell) grant(a action) {
 			*c = newCell(a.by)
 		}
 	case a.verb == "lacks":
-		if c.deferred[a.by] != "" && !a.complete && !a.inDoubt && c.isClosedTo(a) {
-			c.deferred[a.by] = "unsent"
-		} else if c.deferred[a.by] != "" {
-			c.agree(a)
+		if c.deferred[a.by] != "" {
+			c.drop(a)
 		}
 		delete(c.sources, a.by)
 	default:
+		wasClosedToIt := c.isClosedTo(a)
 		a.inDoubt = a.inDoubt && c.closed
 		if others := c.sources.without(a.by, hand); a.by == hand || len(others) > 0 {
 			c.closed, c.reopened, c.agreed = true, false, set{}
@@ -114,7 +129,11 @@ func (c *cell) grant(a action) {
 				c.deferred[feed] = "unsent"
 			}
 		}
-		c.agree(a)
+		if wasClosedToIt {
+			c.drop(a)
+		} else {
+			c.agree(a)
+		}
 		c.sources = set{}
 	}
 }
