@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
 func TestARequestThatWouldBeMisreadIsRefused(t *testing.T) {
@@ -85,4 +87,30 @@ func TestDetailsOfTheStandard(t *testing.T) {
 	resp := httptest.NewRecorder()
 	Refuse(resp, nil, connect.NewError(connect.CodeUnauthenticated, nil))
 	require.Equal(t, "Bearer", resp.Header().Get("WWW-Authenticate"))
+}
+
+// A person revokes a member. The directory, which still has her, takes her out and puts her back, or makes the group anew.
+func TestADirectoryThatSendsAGroupAgainUndoesNoRevocation(t *testing.T) {
+	for _, how := range []string{"members", "group"} {
+		g := newRig(t)
+		ana := g.user("ana")
+		group := "/Groups/" + g.group("claims", ana)
+		g.write("", "doc:claim,viewer,group:claims")
+		g.write("", "-group:claims,member,user:ana")
+		if how == "members" {
+			g.set(group, "members", []any{})
+			g.set(group, "members", []any{object{"value": ana}})
+			require.Len(t, g.held(), 1)
+		} else {
+			g.call(http.StatusNoContent, http.MethodDelete, group, "")
+			g.group("claims", ana)
+			for _, held := range g.held() {
+				if strings.HasPrefix(held.Change.GetAdd().GetSubject(), "group:") {
+					_, err := g.store.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Lift: true, Changes: []*picketv1.PermissionChange{held.Change}})
+					require.NoError(t, err)
+				}
+			}
+		}
+		require.False(t, g.isGranted("user:ana", "doc:claim"), how)
+	}
 }
