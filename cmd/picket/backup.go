@@ -8,9 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larkmoor.example/picket/client"
 	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/awaited"
 )
 
 func backupCommand() *cobra.Command {
@@ -65,7 +67,7 @@ embedded again. An interrupted restore goes on when it is run again.`,
 		return backup.Restore(ctx, s, args[0], options.AllowMissingVectors)
 	})
 	cmd.Flags().BoolVar(&options.AllowMissingVectors, "allow-missing-vectors", false,
-		"with another embedding: also restore the documents that can't be embedded again, without their vectors")
+		"with another embedding: also restore the documents that can't be embedded again, or give up a model for the built-in embedding")
 	cmd.Flags().StringVar(&keyFile, "key-file", "", "the `FILE` with the archive's key")
 	cmd.Flags().BoolVar(&options.Standby, "standby", false, "have the gateways go on restoring the archive until picket release")
 	cmd.Flags().StringVar(&to, "to", "",
@@ -127,6 +129,9 @@ archive takes that over, which fences the old cluster: once that sees it, it ser
 	}, func(ctx context.Context, s *operator.Session, _ []string) error {
 		return backup.Release(ctx, s, options)
 	})
+	options.RetractSelection = func(c *client.Client, r awaited.Restriction) error { return repeatSelection(cmd, c, r) }
+	cmd.Flags().BoolVar(&options.DropUnmatched, "drop-unmatched", false,
+		"give up the restrictions that were repeated during the hold, and whose documents or versions no load has brought")
 	cmd.Flags().BoolVar(&options.AcceptGap, "accept-gap", false,
 		"serve although writes may be missing: what was revoked or retracted then, and not repeated, is served again")
 	cmd.Flags().BoolVar(&options.OwnerOff, "owner-off", false,

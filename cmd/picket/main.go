@@ -24,7 +24,8 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Search", searchCommand(), synonymsCommand(), mcpCommand())
 	addGroup(root, "Load documents and permissions",
 		importCommand(), syncCommand(), connectCommand(), reviewCommand(), liftCommand(), exportCommand(), watchCommand())
-	addGroup(root, "Change a document", retractCommand(), patchCommand(), expireCommand(), holdCommand(), purgeCommand())
+	addGroup(root, "Change a document",
+		mayBeNoted(retractCommand()), patchCommand(), mayBeNoted(expireCommand()), mayBeNoted(holdCommand()), mayBeNoted(purgeCommand()))
 	addGroup(root, "Change who sees what", grantCommand(), revokeCommand(), suspendCommand(), resumeCommand())
 	addGroup(root, "Find out who sees what, and who saw it", explainCommand(), whoCanCommand(), canSeeCommand(), auditCommand())
 	addGroup(root, "Manage credentials", keyCommand(), signInCommand(), rotateCommand())

@@ -33,7 +33,7 @@ func retractCommand() *cobra.Command {
 		case selection.isSet() == (len(ids) > 0):
 			return errors.New("give either documents' ids, or some of --folder, --filter and --where")
 		case selection.isSet():
-			return selection.retract(cmd, target.dial, req, *asJSON)
+			return selection.retract(cmd, target, req, *asJSON)
 		case selection.preview:
 			return errors.New("--preview is for --folder, --filter and --where; nothing was retracted")
 		}

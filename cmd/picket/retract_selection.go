@@ -55,6 +55,15 @@ func (s *retractionSelection) isSet() bool { return len(s.folders) > 0 || s.hasC
 
 func (s *retractionSelection) hasConditions() bool { return len(s.filters)+len(s.where) > 0 }
 
+func (s *retractionSelection) request() (req *picketv1.ListDocumentsRequest, err error) {
+	req = &picketv1.ListDocumentsRequest{Folders: s.folders}
+	if req.Filter, err = parseFilters(s.filters); err != nil {
+		return nil, err
+	}
+	req.Where, err = parseWhere(s.where)
+	return req, err
+}
+
 // A listing has documents by id.
 type listing map[string]*picketv1.StoredDocument
 
@@ -81,11 +90,8 @@ func listPresent(cmd *cobra.Command, c *client.Client, req *picketv1.ListDocumen
 func (s *retractionSelection) list(
 	cmd *cobra.Command, c *client.Client, options *picketv1.RetractDocumentsRequest,
 ) (found []*picketv1.StoredDocument, err error) {
-	req := &picketv1.ListDocumentsRequest{Folders: s.folders}
-	if req.Filter, err = parseFilters(s.filters); err != nil {
-		return nil, err
-	}
-	if req.Where, err = parseWhere(s.where); err != nil {
+	req, err := s.request()
+	if err != nil {
 		return nil, err
 	}
 	selected, err := listPresent(cmd, c, req)
@@ -235,13 +241,22 @@ func listingOf(docs []*picketv1.StoredDocument) listing {
 func compareIDs(a, b *picketv1.StoredDocument) int { return strings.Compare(a.Id, b.Id) }
 
 func (s *retractionSelection) retract(
-	cmd *cobra.Command, dial func() (*client.Client, error), options *picketv1.RetractDocumentsRequest, asJSON bool,
+	cmd *cobra.Command, target *clientFlags, options *picketv1.RetractDocumentsRequest, asJSON bool,
 ) error {
-	c, err := dial()
+	c, err := target.dial()
 	if err != nil {
 		return err
 	}
-	err = s.retractMatches(cmd, c, options, asJSON)
+	if !s.preview {
+		if isNoted, err := s.noteIfOnHold(cmd, c, target.dir, options); isNoted || err != nil {
+			return err
+		}
+	}
+	return s.retractNow(cmd, c, options, asJSON)
+}
+
+func (s *retractionSelection) retractNow(cmd *cobra.Command, c *client.Client, options *picketv1.RetractDocumentsRequest, asJSON bool) error {
+	err := s.retractMatches(cmd, c, options, asJSON)
 	return errors.Join(err, s.checkNoneLeft(options.Spare))
 }
 

@@ -218,6 +218,9 @@ func newSource(ctx context.Context, s *operator.Session, log archiveLog, options
 		}
 		src.Manifest.Archive, src.Manifest.Undated = log.ID, isUndated(snapshot)
 		src.Manifest.moveTo(pairOf(snapshot.Pair), snapshot.CompleteUntil)
+		if err := newReembedder(s, src.Manifest, options.AllowMissingVectors).refuseBuiltIn(src.Manifest.Embedding.WithDefaults()); err != nil {
+			return nil, err
+		}
 		src.Own, err = ownSettings(ctx, s)
 		return src, err
 	}

@@ -138,6 +138,6 @@ func refuseGaps(restored, lost []gap) error {
 	if len(restored) > 0 {
 		lines = append(lines, "If the old cluster's disks survive, picket catch-up brings that time in. It needs a majority of each store.")
 	}
-	lines = append(lines, "Repeat that time's "+keys.ToRepeat+", and then run picket release --accept-gap.")
+	lines = append(lines, "Repeat that time's "+keys.ToRepeat+". Run your latest loads, and then picket release --accept-gap.")
 	return errors.New(strings.Join(lines, "\n"))
 }

@@ -9,9 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"larkmoor.example/picket/client"
 	"larkmoor.example/picket/internal/admin/rotate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/awaited"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -73,6 +75,10 @@ type ReleaseOptions struct {
 	NoFence bool
 	// OwnerOff says that a cluster which has taken that archive, and which no fence can reach, is off for good.
 	OwnerOff bool
+	// DropUnmatched gives up the restrictions that were noted during the hold, and that still reach nothing.
+	DropUnmatched bool
+	// RetractSelection repeats a retraction by folder or by conditions.
+	RetractSelection func(*client.Client, awaited.Restriction) error
 }
 
 // Release lifts the hold of a finished restore or a standby, and that of a store that has lost acknowledged writes.
@@ -96,6 +102,9 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 		if err := refuseGaps(restored, lost); err != nil {
 			return err
 		}
+	}
+	if err := repeatAwaited(ctx, s, options); err != nil {
+		return err
 	}
 	if err := releaseLosses(ctx, s, losses); err != nil || unreleasable != nil {
 		return cmp.Or(err, unreleasable)

@@ -70,6 +70,7 @@ var keyKinds = []struct {
 	{"PurgedHereKey", token.Versions, keys.PurgedHereKey("d"), clustersOwn},
 	{"ConfirmedHerePrefix", token.Versions, keys.ConfirmedHerePrefix, clustersOwn},
 	{"UnkeptPrefix LackingPrefix", token.Versions, keys.LackingPrefix, clustersOwn},
+	{"AwaitedPrefix", token.Versions, keys.AwaitedPrefix, clustersOwn},
 	{"ImportedPrefix", token.Versions, keys.ImportedPrefix, clustersOwn},
 	{"Control ConfirmedKey", token.Versions, keys.ConfirmedKey, clustersOwn},
 	{"PlacementKey", token.Versions, keys.PlacementKey, clustersOwn},

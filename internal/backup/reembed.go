@@ -56,6 +56,16 @@ func newReembedder(s *operator.Session, m *Manifest, allowMissing bool) *reembed
 	return &reembedder{Session: s, to: to, allowMissing: allowMissing}
 }
 
+// refuseBuiltIn keeps a restore from giving up a model for the default embedding, which nobody may have chosen.
+func (e *reembedder) refuseBuiltIn(from embed.Space) error {
+	if e == nil || !e.to.IsHashed() || e.allowMissing {
+		return nil
+	}
+	return fmt.Errorf("the backup's vectors have %s, and this cluster has only the built-in embedding, which matches words and not meanings. "+
+		"Nothing was written. Restore into a cluster from picket init %s and the old --embedding-url, if there was one, "+
+		"or pass --allow-missing-vectors to give the vectors up", from, from.Flags())
+}
+
 // canEmbed is false for a document that has a vector with no text to make another from, or is too large for the new vectors.
 func (e *reembedder) canEmbed(doc *picketv1.Document) bool {
 	return !slices.ContainsFunc(doc.Chunks, isOnlyAVector) && (e.to.URL == "" || e.fits(doc))

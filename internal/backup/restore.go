@@ -97,7 +97,11 @@ func (r *restore) check(ctx context.Context, reembedder *reembedder) error {
 	if err := verifyRecords(ctx, r.dir, r.manifest, reembedder.inspect); err != nil {
 		return err
 	}
-	return reembedder.announce(r.manifest.Embedding.WithDefaults())
+	from := r.manifest.Embedding.WithDefaults()
+	if err := reembedder.refuseBuiltIn(from); err != nil && len(reembedder.unembeddable) == 0 { // or else announce names those
+		return err
+	}
+	return reembedder.announce(from)
 }
 
 func (r *restore) checkCluster(ctx context.Context) error {

@@ -60,7 +60,7 @@ func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*p
 // belongs leaves out what describes the cluster and not its data: the hold, its keys, the placement and so on.
 func belongs(s token.Store, key []byte) bool {
 	if s == token.Versions {
-		return !hasAnyPrefix(key, keys.Control.Key(""), keys.UnkeptPrefix,
+		return !hasAnyPrefix(key, keys.Control.Key(""), keys.UnkeptPrefix, keys.AwaitedPrefix,
 			keys.HeldHereKey(""), keys.PurgedHereKey(""), keys.HoldWaitsKey(""),
 			keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
 	}

@@ -382,6 +382,8 @@ type ListDocumentsResponse struct {
 	Documents     []*StoredDocument      `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// In a listing by folders or metadata: the cluster waits for picket release, and may lack documents that loads will bring.
+	OnHold        bool `protobuf:"varint,4,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *ListDocumentsResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *ListDocumentsResponse) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
 }
 
 type FetchDocumentsRequest struct {
@@ -1014,11 +1023,12 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\n" +
 	"WhereEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.picket.v1.ConditionR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.picket.v1.ConditionR\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x15ListDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"c\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x17\n" +
+	"\aon_hold\x18\x04 \x01(\bR\x06onHold\"c\n" +
 	"\x15FetchDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12'\n" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +

@@ -1322,7 +1322,9 @@ type WritePermissionsResponse struct {
 	// With check_effect, after a removal: the membership or parent was walls-only, and granted nothing.
 	RemovedWallsOnly bool `protobuf:"varint,6,opt,name=removed_walls_only,json=removedWallsOnly,proto3" json:"removed_walls_only,omitempty"`
 	// With check_effect: the end that the viewer or member has now, whoever set it. An end can outlast its grant.
-	Until         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=until,proto3" json:"until,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=until,proto3" json:"until,omitempty"`
+	// The names that had never been seen. A cluster on hold restricts them all the same, since a load may yet bring them.
+	UnknownNames  []string `protobuf:"bytes,8,rep,name=unknown_names,json=unknownNames,proto3" json:"unknown_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1404,13 @@ func (x *WritePermissionsResponse) GetRemovedWallsOnly() bool {
 func (x *WritePermissionsResponse) GetUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Until
+	}
+	return nil
+}
+
+func (x *WritePermissionsResponse) GetUnknownNames() []string {
+	if x != nil {
+		return x.UnknownNames
 	}
 	return nil
 }
@@ -4487,7 +4496,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x19\n" +
 	"\x05level\x18\x02 \x01(\rH\x00R\x05level\x88\x01\x01\x12\x17\n" +
 	"\aat_most\x18\x03 \x01(\bR\x06atMostB\b\n" +
-	"\x06_level\"\xd4\x02\n" +
+	"\x06_level\"\xf9\x02\n" +
 	"\x18WritePermissionsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\achanged\x18\x02 \x03(\bR\achanged\x12)\n" +
@@ -4495,7 +4504,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rstill_allowed\x18\x04 \x03(\v2\x17.picket.v1.RelationshipR\fstillAllowed\x12?\n" +
 	"\rremoved_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fremovedUntil\x12,\n" +
 	"\x12removed_walls_only\x18\x06 \x01(\bR\x10removedWallsOnly\x120\n" +
-	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xa7\x01\n" +
+	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12#\n" +
+	"\runknown_names\x18\b \x03(\tR\funknownNames\"\xa7\x01\n" +
 	"\x13PutDocumentsRequest\x121\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x13.picket.v1.DocumentR\tdocuments\x12\x1d\n" +
 	"\n" +

@@ -99,13 +99,19 @@ func (s *following) AtSnapshot(ctx context.Context, bound token.Token, user stri
 		snap.AdvanceTo(s.follower.Fencer.Time())
 		read(snap)
 	}
-	if err = m.Read(bound, user, readNow); !errors.Is(err, mirror.ErrBehind) {
+	try := func() error {
+		if user == "" && isSelecting(ctx) {
+			return m.ReadHeld(bound, readNow)
+		}
+		return m.Read(bound, user, readNow)
+	}
+	if err = try(); !errors.Is(err, mirror.ErrBehind) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, MirrorTimeout)
 	defer cancel()
 	if m.Wait(ctx, func(p mirror.Progress) bool { return p.Closed != token.Pair{} && p.Closed.Covers(bound.Pair) }) == nil {
-		if err = m.Read(bound, user, readNow); !errors.Is(err, mirror.ErrBehind) {
+		if err = try(); !errors.Is(err, mirror.ErrBehind) {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (svc *Service) Hold(ctx context.Context, req *picketv1.HoldRequest) (*picke
 	record := &wire.HoldRecord{Reason: req.Reason, Author: credential.Of(ctx).Name, Time: svc.Clock.Now().UnixMicro()}
 	hold := &wire.VersionCommand_Retention{Id: req.DocumentId, Hold: record}
 	saved, result, err := svc.writeWithCopies(ctx, req, &wire.VersionCommand{Retention: hold})
-	return &picketv1.HoldResponse{Token: saved, PartlyErased: result.GetPartlyErased()}, err
+	return &picketv1.HoldResponse{Token: saved, PartlyErased: result.GetPartlyErased()}, svc.noteIfAwaited(ctx, req, err)
 }
 
 // ReleaseHold implements picketv1connect.RetentionServiceHandler.

@@ -60,7 +60,7 @@ func (svc *Service) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*pic
 	}
 	var result wire.VersionResult
 	if _, err := w.commit(ctx, cmd, &result); err != nil {
-		return nil, err
+		return nil, svc.noteIfAwaited(ctx, req, err)
 	}
 	return svc.receipt(ctx, id, result.Purge, result.Purge != nil)
 }

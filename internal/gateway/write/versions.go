@@ -192,12 +192,13 @@ func (svc *Service) RetractDocuments(ctx context.Context, req *picketv1.RetractD
 	if err := validate.RetractDocuments(req); err != nil {
 		return nil, err
 	}
-	return restage(ctx, svc, func(replanned bool) (*picketv1.RetractDocumentsResponse, error) {
+	resp, err := restage(ctx, svc, func(replanned bool) (*picketv1.RetractDocumentsResponse, error) {
 		if replanned { // a document that has a part of a retracted file has changed
 			return svc.tryRetract(ctx, svc.Loading(), req)
 		}
 		return svc.tryRetract(ctx, svc.loadingSinceArrival(), req)
 	})
+	return resp, svc.noteIfAwaited(ctx, req, err)
 }
 
 func (svc *Service) tryRetract(
@@ -235,7 +236,7 @@ func (svc *Service) SetExpiry(ctx context.Context, req *picketv1.SetExpiryReques
 		return nil, err
 	}
 	saved, err := svc.writeVersions(ctx, req, &wire.VersionCommand{Expire: &wire.VersionCommand_Expire{Ids: req.DocumentIds, Expires: loading.Micros(req.ExpiresAt)}})
-	return &picketv1.SetExpiryResponse{Token: saved}, err
+	return &picketv1.SetExpiryResponse{Token: saved}, svc.noteIfAwaited(ctx, req, err)
 }
 
 func (svc *Service) writeVersions(ctx context.Context, req writeRequest, cmd *wire.VersionCommand) (string, error) {

@@ -37,6 +37,9 @@ var (
 	LackingPrefix = Under(UnkeptPrefix, "text/")
 )
 
+// AwaitedPrefix begins the version store's notes of restrictions that wait for a release. Package awaited has their format.
+var AwaitedPrefix = Derived.Key("awaited 1/")
+
 // ClosedHerePrefix and a fact's key exist in the permission store of a restored cluster, once a person has closed that again.
 var ClosedHerePrefix = Derived.Key("Closed/")
 

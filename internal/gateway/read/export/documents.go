@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/content"
@@ -43,6 +44,11 @@ func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocuments
 			resp.Documents = append(resp.Documents, Describe(id, version))
 		}
 	}
+	if len(req.GetFolders())+len(where) == 0 {
+		return resp, nil
+	}
+	resp.OnHold = refusal.ReasonOf(s.gate.Serving(ctx)) == refusal.Held
+	ctx = gate.ForSelecting(ctx)
 	if err := s.keepInFolders(ctx, resp, req.GetFolders()); err != nil {
 		return nil, err
 	}
@@ -52,10 +58,7 @@ func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocuments
 		p.rest.start = keys.VersionKey(unread)
 		resp.NextPageToken = p.rest.encode()
 	}
-	if len(req.GetFolders())+len(where) > 0 {
-		return resp, s.addLeads(ctx, resp.Documents)
-	}
-	return resp, nil
+	return resp, s.addLeads(ctx, resp.Documents)
 }
 
 // readRecords returns a page of all records, or those that a request names.

@@ -53,7 +53,11 @@ func (s *Service) keepInFolders(ctx context.Context, page *picketv1.ListDocument
 		return err
 	}
 	if len(empty) > 0 { // beside another folder, a misspelt one would pass for retracted
-		return refusal.New(connect.CodeNotFound, refusal.Unknown, "nothing lies in these folders: %s", refusal.List(empty))
+		reason := refusal.Unknown
+		if page.OnHold { // a load may yet fill it
+			reason = refusal.Held
+		}
+		return refusal.New(connect.CodeNotFound, reason, "nothing lies in these folders: %s", refusal.List(empty))
 	}
 	page.Documents = nil
 	for some := range slices.Chunk(all, judgedAtOnce) {

@@ -161,5 +161,8 @@ func (s Service) AwaitIndex(
 			RequireComplete: true,
 		})
 	}
+	if refusal.ReasonOf(err) == refusal.Held { // only an operator can end that, so the code is one that no client repeats
+		err = refusal.New(connect.CodeFailedPrecondition, refusal.Held, "%s", refusal.Message(err))
+	}
 	return &picketv1.AwaitIndexResponse{}, err
 }

@@ -1,0 +1,97 @@
+// Package awaited has the restrictions that wait for their documents, while a cluster is on hold.
+//
+// A recovered cluster lacks what was loaded in its gap. An operator who repeats that time's restrictions will thus name
+// documents that only a later load brings. Each such restriction is noted in the version store, and picket release repeats it.
+// Nothing is served meanwhile, so the order of an operator's steps doesn't matter.
+package awaited
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Noted is the reason of a refusal whose restrictions picket release will repeat.
+const Noted refusal.Reason = "NOTED"
+
+// Promise tells an operator what becomes of a restriction that has been noted.
+const Promise = "The cluster is on hold, so this is noted: run your loads, and picket release repeats it."
+
+// A Kind is the command that made a restriction.
+type Kind string
+
+// The kinds are stored.
+const (
+	Hold       Kind = "hold"
+	Expiry     Kind = "expire"
+	Retraction Kind = "retract"
+	Selection  Kind = "retract-selection"
+	Purge      Kind = "purge"
+)
+
+// Order has holds first, so that nothing erases what one of them is to keep.
+var Order = []Kind{Hold, Expiry, Retraction, Selection, Purge}
+
+// A Restriction is of one document, or of those in one folder, or of those that meet some conditions. This is a stored format.
+type Restriction struct {
+	Kind     Kind   `json:"kind"`
+	Document string `json:"document,omitempty"`
+	// Version is a retraction's expected_version.
+	Version *uint64   `json:"version,omitempty"`
+	Chunks  []uint32  `json:"chunks,omitempty"`
+	Expires time.Time `json:"expires,omitzero"`
+	Reason  string    `json:"reason,omitempty"`
+	// The next three are the flags of picket retract.
+	Folders []string `json:"folders,omitempty"`
+	Filters []string `json:"filters,omitempty"`
+	Where   []string `json:"where,omitempty"`
+	Also    []string `json:"also,omitempty"`
+	Spare   []string `json:"spare,omitempty"`
+	// Matched says that a selection has retracted something already, and so is no misspelling.
+	Matched bool `json:"matched,omitempty"`
+}
+
+// Entry notes the restriction. The same one always has the same key.
+func (r Restriction) Entry() *wire.RawWrite_Entry {
+	value, _ := json.Marshal(r) // strings, numbers and the API's times always encode
+	r.Matched = false
+	name, _ := json.Marshal(r)
+	sum := sha256.Sum256(name)
+	key := fmt.Appendf(nil, "%s%x", keys.AwaitedPrefix, sum[:16])
+	return &wire.RawWrite_Entry{Key: key, Value: value, OpensNothing: true, ClosesNothing: true}
+}
+
+// Parse reads the value of an Entry.
+func Parse(value []byte) (r Restriction, err error) {
+	err = json.Unmarshal(value, &r)
+	return r, err
+}
+
+// String names the restriction as its command does.
+func (r Restriction) String() string {
+	words := []string{strings.TrimSuffix(string(r.Kind), "-selection")}
+	add := func(flag string, values ...string) {
+		for _, value := range values {
+			words = append(words, fmt.Sprintf("%s%q", flag, value))
+		}
+	}
+	if r.Kind != Selection {
+		add("", r.Document)
+	}
+	add("--folder ", r.Folders...)
+	add("--filter ", r.Filters...)
+	add("--where ", r.Where...)
+	if r.Version != nil {
+		words = append(words, fmt.Sprint("--version ", *r.Version))
+	}
+	if len(r.Chunks) > 0 {
+		words = append(words, fmt.Sprint("--chunks ", r.Chunks))
+	}
+	return strings.Join(words, " ")
+}

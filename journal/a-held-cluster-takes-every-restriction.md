@@ -1,0 +1,36 @@
+# A cluster on hold takes every restriction
+
+## The problem
+
+The manual's recovery repeats the gap's restrictions, and then runs the latest loads. What was loaded in the gap doesn't exist until then. So `picket retract` answered
+"no such document", which reads as nothing to do, the load brought the letter, and the release served it. Walls, suspensions, expiries, holds and purges failed alike, and `retract --folder` was refused as a read.
+
+## Options
+
+These were decided by argument.
+
+| option | why not |
+| --- | --- |
+| Turn the manual's steps round | A revocation on a folder that a text has left doesn't count, so loads first would shed the revocations that came before a move. And no order suits a person who does the steps in turns |
+| A retracted record for the unknown id | The load would skip the file, so the cluster would never learn its sentences, bytes or inode. A rename or a quotation would shed the retraction. Holds, purges and folders need other records again |
+| A file of command lines in the cluster's directory | It misses the API, and a release from another operator's directory |
+| **Note the restriction in the version store, and repeat it at the release** | Chosen. Nothing is served until then, and the repeat is the ordinary write, with its marks, receipts and forwarding |
+
+Permissions need no document, so they are written at once, with the unknown name. A name that is like a known one is still refused, and the command names the others.
+
+## What the release does
+
+It repeats holds first, then expiries, retractions and purges. It fails while a note reaches nothing: the id may be misspelt, the load forgotten, or the file renamed. `--drop-unmatched` gives those up.
+A retraction of chunks in a lost version never matches, since new versions have other numbers and nothing says that a load has brought the same text.
+I first meant to count it as settled by any later retraction of that document. But a retraction from the restored version would have settled it too, before the load brought the lost one.
+
+## Wrong guesses
+
+- I asked the gate whether the cluster was on hold, with a second's patience, so that a silent store would delay no refusal. On a busy machine that would have brought the old answer back. Each store is now asked for its own keys, and the other only in a restored cluster.
+- The second attempt at a permission, with the unknown name allowed, got the first one's refusal: the store remembers refusals by their request ids.
+- A retraction by metadata that had worked at once held up the release, since a retracted document has no metadata to match. The note now says that it has matched.
+- I let every command exit with 0 on the reason `NOTED`. An import that stops at such a refusal would have looked complete. Only the four commands do.
+
+## Cost
+
+A cluster that serves pays one read of its store for each refusal of an unknown name, and `retract --folder` lists one page more. A release makes one write for each note.
