@@ -27,7 +27,7 @@ import (
 // STORE-ORIGIN-DIGEST, and holds wire.LogEntry messages, each after its length. The digest is that release's.
 func TestLogsOfEarlierReleasesKeepTheirEffect(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.1.2", "0.3.0", "0.3.1"} {
+	for _, release := range []string{"0.1.2", "0.3.0", "0.3.1", "0.4.0"} {
 		t.Run(release, func(t *testing.T) { testLogsOf(t, release) })
 	}
 }
