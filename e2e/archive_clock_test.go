@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestAGatewaysClockDoesNotDateTheArchive(t *testing.T) {
@@ -107,7 +108,7 @@ func TestAStoresClockShortensNoGap(t *testing.T) {
 func TestAReleaseNamesNoStartOfTheGapAfterAnEarlierReleasesArchive(t *testing.T) {
 	t.Parallel()
 	a := newArchive(t)
-	old, _ := startSite(t, rig.Options{Options: releaseShape, Binary: rig.BinaryBehind(t)})
+	old, _ := startSite(t, rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, wire.LoadsProtocol)})
 	mustRun(t, a.start(old)...)
 	old.Kill(old.All()...)
 	for _, flags := range [][]string{nil, {"--standby"}} {

@@ -49,9 +49,9 @@ func TestAChangeOfModelKeepsEveryRestriction(t *testing.T) {
 		retractUnmarked(c, s)
 		retire(t, c, old)
 	}))
-	change := func(t *testing.T, to cluster.Embedding) (*rig.Cluster, session, string) {
+	change := func(t *testing.T, to cluster.Embedding, flags ...string) (*rig.Cluster, session, string) {
 		c := rig.Start(t, smallClusterWith(to))
-		said := mustRun(t, "restore", "--dir", c.Dir, backup)
+		said := mustRun(t, append([]string{"restore", "--dir", c.Dir, backup}, flags...)...)
 		mustRun(t, "catch-up", "--dir", c.Dir, old)
 		mustRun(t, "release", "--dir", c.Dir)
 		c.WaitReady()
@@ -93,7 +93,7 @@ func TestAChangeOfModelKeepsEveryRestriction(t *testing.T) {
 	})
 
 	t.Run("to the built-in embedding", func(t *testing.T) {
-		c, s, _ := change(t, cluster.Embedding{})
+		c, s, _ := change(t, cluster.Embedding{}, "--allow-missing-vectors")
 		require.InDelta(t, 1, nearest(s, "flood").GetScore(), 0.02)
 		requireRestricted(t, c, directoryKey, true)
 	})

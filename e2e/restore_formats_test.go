@@ -110,7 +110,7 @@ func TestRecordsThatLackEarlierMovesServeOnlyUnderTheNewestProtocol(t *testing.T
 	stage(t, old, "shelf")
 	backup := filepath.Join(t.TempDir(), "backup")
 	mustRun(t, "backup", "--dir", old.Dir, backup)
-	c, there := startSite(t, rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)})
+	c, there := startSite(t, rig.Options{Options: releaseShape, Founder: rig.BinaryAt(t, wire.LoadsProtocol)})
 	_, err := rig.Run(t, "restore", "--dir", c.Dir, backup)
 	require.ErrorContains(t, err, "run picket upgrade finalize here first")
 
@@ -167,7 +167,7 @@ func TestAMoveBetweenFinalizeAndReleaseShedsNoEnd(t *testing.T) {
 // Such a backup is the same whether or not its cluster had restored one of 0.3.0.
 func TestABackupOfTheLastReleaseMayLackEarlierMovesToo(t *testing.T) {
 	t.Parallel()
-	behind := rig.Options{Options: releaseShape, Binary: rig.BinaryBehind(t)}
+	behind := rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, wire.LoadsProtocol)}
 	old, s := startSite(t, behind)
 	s.put(doc("staged", "The reserve"))
 	stage(t, old, "shelf")
@@ -195,7 +195,7 @@ func TestFinalizeSuspectsOnlyTheEndsThatAreOlderThanTheHistory(t *testing.T) {
 	t.Parallel()
 	forgetful := releaseShape
 	forgetful.Settings.HistoryKeep = time.Second
-	for _, founder := range []string{rig.BinaryBehind(t), rig.Binary(t)} {
+	for _, founder := range []string{rig.BinaryAt(t, wire.LoadsProtocol), rig.Binary(t)} {
 		c, s := startSite(t, rig.Options{Options: forgetful, Founder: founder})
 		s.put(doc("staged", "The reserve"))
 		stage(t, c, "shelf")
@@ -219,7 +219,7 @@ func TestMovesByHandDuringFinalize(t *testing.T) {
 	t.Parallel()
 	forgetful := releaseShape
 	forgetful.Settings.HistoryKeep = time.Second
-	c, s := startSite(t, rig.Options{Options: forgetful, Founder: rig.BinaryBehind(t)})
+	c, s := startSite(t, rig.Options{Options: forgetful, Founder: rig.BinaryAt(t, wire.LoadsProtocol)})
 	const count, afterwards = 300, 20
 	ids := each(count, "d%03d")
 	var documents []*pb.Document

@@ -10,6 +10,7 @@ import (
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // withSectionOfFirstChunk returns a document whose second chunk repeats the first in its own metadata.
@@ -33,7 +34,7 @@ func (s session) requireOnlyThePageIsLeft(ids ...string) {
 func TestWhatTheLastReleaseLeftInChunksIsErased(t *testing.T) {
 	t.Parallel()
 	shape := smallClusterWith(cluster.Embedding{})
-	shape.Founder = rig.BinaryBehind(t)
+	shape.Founder = rig.BinaryAt(t, wire.LoadsProtocol)
 	c, s := startSite(t, shape)
 	backup, disks := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	const headingOfBoth = "The zebrawood informant is paid by the broker"

@@ -184,8 +184,9 @@ func TestAGrantKeepsTheSourcesThatItLastHad(t *testing.T) {
 }
 
 func TestARepeatedLoweringOrPlacementHoldsTheFeedBack(t *testing.T) {
-	for _, fact := range []struct{ key, closed, open []byte }{
-		{keys.FactKey("user:0", keys.Level, ""), []byte{1}, []byte{3}}, {keys.FactKey("doc:0", keys.Parent, ""), []byte("closed"), []byte("open")},
+	for _, fact := range []struct{ key, closed, open, last []byte }{
+		{keys.FactKey("user:0", keys.Level, ""), []byte{1}, []byte{3}, []byte{1}},
+		{keys.FactKey("doc:0", keys.Parent, ""), []byte("closed"), []byte("open"), []byte("open")},
 	} {
 		f := newFirm(t)
 		write := func(source string, value []byte) string {
@@ -203,7 +204,7 @@ func TestARepeatedLoweringOrPlacementHoldsTheFeedBack(t *testing.T) {
 		require.EqualValues(t, fact.closed, write("feed", fact.open))
 		require.EqualValues(t, fact.closed, write("feed", fact.open))
 		write("feed", fact.closed)
-		require.EqualValues(t, fact.open, write("feed", fact.open), "the feed has agreed, so it means this")
+		require.EqualValues(t, fact.last, write("feed", fact.open), "a feed agrees to a folder at once, and to a clearance after 30 days")
 	}
 }
 
