@@ -78,8 +78,7 @@ func TestARejoinerIsBehindTheGroupsWallsInTheClusterOfAnExport(t *testing.T) {
 	old.sync("directory", membership)
 	old.byHand("-"+membership, "doc:d0,blocked,group:g")
 	twice.accepts("sync", twice.rawFile(old.export())...)
-	_, err := old.try(&picketv1.WritePermissionsRequest{Source: "directory"}, "-"+membership)
-	require.NoError(t, err)
+	old.agrees("directory", "-"+membership)
 	twice.accepts("sync", twice.rawFile(old.export())...)
 	w.accepts("sync", w.rawFile(old.export())...)
 	require.Equal(t, old.export(), w.export())
@@ -104,7 +103,7 @@ func TestAFeedThatHasNotAgreedStaysHeldBackInTheClusterOfAnExport(t *testing.T) 
 			write(old, "hr", row)
 			write(old, "wiki", row)
 			old.byHand("-" + row)
-			write(old, "hr", "-"+row)
+			old.agrees("hr", "-"+row)
 			write(old, "hr", row)
 			require.NotEmpty(t, old.readings())
 			if endsFirst {
@@ -128,9 +127,11 @@ func TestAClearanceStaysHeldBackFromTheFeedThatHasNotAgreedInTheClusterOfAnExpor
 		require.NoError(t, err)
 	}
 	old.byHand("doc:d0,viewer,user:u0", "doc:d0,level,3", "doc:d1,viewer,user:u0", "doc:d1,level,2")
-	for i, source := range list("hr", "wiki", "", "hr", "hr") {
-		give(old, source, []int{3, 3, 1, 1, 2}[i])
-	}
+	give(old, "hr", 3)
+	give(old, "wiki", 3)
+	give(old, "", 1)
+	old.agrees("hr", "user:u0,level,1")
+	give(old, "hr", 2)
 	w.accepts("sync", w.rawFile(old.export())...)
 	require.Equal(t, old.export(), w.export())
 	for _, cluster := range []*world{old, w} {

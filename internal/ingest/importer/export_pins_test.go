@@ -18,12 +18,18 @@ func (w *world) says(source, row string) {
 	require.NoError(w.t, err)
 }
 
+// agrees ends a pin for a source at once, by a row in files that are declared complete.
+func (w *world) agrees(source, row string) {
+	_, err := w.try(&picketv1.WritePermissionsRequest{Source: source, AllowUnknown: true, Complete: true}, row)
+	require.NoError(w.t, err)
+}
+
 func TestAFeedThatHasAgreedMovesADocumentInTheClusterOfAnExport(t *testing.T) {
 	const open = "doc:d0,parent,folder:open"
 	old, w := newWorld(t), newWorld(t)
 	old.byHand("folder:open,viewer,user:u0", open)
 	old.byHand("-" + open)
-	old.says("hr", "-"+open)
+	old.agrees("hr", "-"+open)
 	w.syncExport("moved", old.export())
 	for _, cluster := range []*world{old, w} {
 		cluster.says("hr", open)
@@ -40,7 +46,7 @@ func TestAnExportsAgreementEndsNoOtherRevocation(t *testing.T) {
 		old := newWorld(t)
 		old.byHand("doc:d0,viewer,group:g", "folder:open,viewer,user:u0", row)
 		old.byHand("-" + row)
-		old.says("hr", "-"+row)
+		old.agrees("hr", "-"+row)
 		agreed := old.export()
 		old.byHand("-" + row)
 		for i, words := range [][]string{{agreed}, {agreed, old.export()}, {old.export(), agreed}, {"", agreed}, {agreed, "", agreed}} {

@@ -107,7 +107,7 @@ func TestAFeedThatHadARevokedRowStaysHeldBackOnceAnotherRegrantsItInTheClusterOf
 		old.byHand("-" + row)
 		w.syncExport("moved", old.export())
 		for _, cluster := range []*world{old, w} {
-			write(cluster, "hr", "-"+row, false)
+			cluster.agrees("hr", "-"+row)
 			write(cluster, "hr", row, false)
 			require.NotEmpty(t, cluster.readings())
 			write(cluster, "wiki", row, false)
