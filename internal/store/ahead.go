@@ -19,6 +19,11 @@ func PollAhead(p Poller, requestID string, timeout time.Duration) *Ahead {
 	return a
 }
 
+// pollAfter returns an Ahead that has no early answers, other than the leader's.
+func pollAfter(p Poller) *Ahead {
+	return &Ahead{Poller: p, polls: make([]earlyPoll, p.Replicas()), askedNone: true}
+}
+
 // Ahead is a Poller that gives each early answer once, to a poll whose revision it has
 // reached in the same term, and otherwise asks again.
 //
@@ -26,7 +31,8 @@ func PollAhead(p Poller, requestID string, timeout time.Duration) *Ahead {
 // that a write is applied, but not what is newest, so it can't make a fence.
 type Ahead struct {
 	Poller
-	polls []earlyPoll
+	polls     []earlyPoll
+	askedNone bool
 }
 
 // AnswerWrite is the leader's reply to a write that it has applied. poll came with the write.
@@ -42,6 +48,9 @@ func (a *Ahead) Hear(leader int, applied *wire.PollResponse) { a.polls[leader].e
 
 // Poll implements Poller.
 func (a *Ahead) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
+	if a.askedNone {
+		a.polls[replica].end(nil, nil)
+	}
 	a.polls[replica].take(func(resp *wire.PollResponse) {
 		otherLeader := func(write *wire.Point) bool { return write.Term != resp.GetPointTerm() }
 		if req.Await > 0 && resp.GetPoint().GetRevision() >= req.Await && !slices.ContainsFunc(req.Witnessed, otherLeader) {

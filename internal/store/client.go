@@ -33,6 +33,8 @@ type Client struct {
 	beginRound func()
 	// writing counts the calls of Write that are under way.
 	writing atomic.Int32
+	// See slowWrites.
+	slowRestrictions, slowOthers atomic.Bool
 
 	mu sync.Mutex
 	// What polls have shown: the newest point, and who leads the newest term.

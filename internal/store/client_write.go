@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/replica"
 )
 
 const (
@@ -39,6 +41,15 @@ var errCarrierSilent = refusal.Unavailable(refusal.Unreachable, "the replica tha
 // rejection is an error, and so is overload: nothing was done. After an
 // unavailable, the command may or may not take effect.
 func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
+	return c.write(ctx, command, false)
+}
+
+// Restrict is Write for a command that takes access away. It goes before the others that wait for the log.
+func (c *Client) Restrict(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
+	return c.write(ctx, command, true)
+}
+
+func (c *Client) write(ctx context.Context, command *wire.Command, restricts bool) (*wire.Outcome, error) {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -57,13 +68,15 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 	defer c.writing.Add(-1)
 	riders := &riding{Client: c}
 	defer riders.settled.Store(true)
-	replicas := PollAhead(riders, requestID, pollTimeout)
+	replicas := c.pollAhead(riders, requestID, restricts)
 	way := &route{Client: c}
 	var outcome *wire.Outcome
 	var giveUp <-chan time.Time
 	for attempts := 0; ; {
 		if err = c.findLeader(ctx); err == nil && outcome == nil {
-			outcome, err = c.offer(ctx, way, encoded, replicas)
+			began := time.Now()
+			outcome, err = c.offer(ctx, way, encoded, restricts, replicas)
+			c.slowWrites(restricts).Store(time.Since(began) > replica.RequestLimit)
 			attempts++
 		}
 		if outcome != nil {
@@ -73,7 +86,7 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 			}
 		}
 		if attempts > 1 && connect.CodeOf(err) == connect.CodeResourceExhausted {
-			return nil, inDoubt(err) // an earlier attempt may have got in, and another would add to the load
+			return nil, replica.ErrOverloadInDoubt // an earlier attempt may have got in, and another would add to the load
 		}
 		if !transient(err) && ctx.Err() == nil {
 			return nil, err
@@ -89,6 +102,22 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		}
 		return nil, inDoubt(err)
 	}
+}
+
+// slowWrites says whether the last write of a kind waited for longer than a replica keeps a poll for a request.
+func (c *Client) slowWrites(restricts bool) *atomic.Bool {
+	if restricts {
+		return &c.slowRestrictions
+	}
+	return &c.slowOthers
+}
+
+// pollAhead spares an overloaded store the polls that would end before their write's turn came.
+func (c *Client) pollAhead(riders *riding, requestID string, restricts bool) *Ahead {
+	if c.slowWrites(restricts).Load() {
+		return pollAfter(riders)
+	}
+	return PollAhead(riders, requestID, pollTimeout)
 }
 
 // awaitApplied waits until a majority has applied a write. The leader and the replicas that fences poll
@@ -139,14 +168,14 @@ func (c *Client) doubt(term uint64) {
 }
 
 // offer sends a command to the leader once, and waits for as long as it leads.
-func (c *Client) offer(ctx context.Context, way *route, command []byte, ahead *Ahead) (*wire.Outcome, error) {
+func (c *Client) offer(ctx context.Context, way *route, command []byte, restricts bool, ahead *Ahead) (*wire.Outcome, error) {
 	date, err := c.date()
 	if err != nil {
 		return nil, err
 	}
 	leader, term, moved := c.knownLeader()
 	poll, witness := c.witness.Attest(&wire.PollRequest{})
-	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: date}, way.carrier(leader)
+	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: date, Restricts: restricts}, way.carrier(leader)
 	if carrier != leader {
 		req.RelayTo = uint32(leader + 1)
 	}
@@ -188,7 +217,7 @@ func (c *Client) offer(ctx context.Context, way *route, command []byte, ahead *A
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-watch.C:
-			c.askWhoLeads()
+			c.askWhoLeadsEvery(watchEvery / 2)
 			// A large write may itself be what keeps polls from a slow link. If it sticks, its connection says so.
 			if !large && way.isBlocked(carrier, leader) {
 				return nil, errCarrierSilent
@@ -209,9 +238,11 @@ func decodeWriteResponse(a answer[[]byte]) (*wire.WriteResponse, error) {
 }
 
 // askWhoLeads polls every replica, for learn to hear. Writes that wait together share the polls.
-func (c *Client) askWhoLeads() {
+func (c *Client) askWhoLeads() { c.askWhoLeadsEvery(retryPause / 2) }
+
+func (c *Client) askWhoLeadsEvery(gap time.Duration) {
 	c.mu.Lock()
-	due := time.Since(c.askedAt) >= retryPause/2
+	due := time.Since(c.askedAt) >= gap
 	if due {
 		c.askedAt = time.Now()
 	}

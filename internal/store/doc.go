@@ -22,11 +22,14 @@
 // Request ids and history expire by the time that the store's leaders have led, counted in ticks. No wall clock can
 // shorten either, and time without a leader doesn't count.
 //
+// The log goes no faster than the leader and a majority apply it (replica/pacing.go). Other writes wait outside it, where
+// restrictions go first, authors take turns, and the excess is refused (replica/turns.go). A repeat waits for the first
+// copy of its request, and is answered from the receipt (replica/repeats.go).
+//
 // Bulk writes enter the log one at a time, so a revocation waits behind one at most. After 10 s without a small write,
 // up to 256 KiB of them may be in the log together, so that one is replicated while another is applied. The permission
-// store's replicas evaluate a bulk write before it enters the log, and again only if what it read has changed. Each
-// kind of write has 128 MiB of queue, and past that gets resource_exhausted. A repeat of a bulk write that has been
-// applied when its turn comes is answered from the receipt, and doesn't enter the log.
+// store's replicas evaluate a bulk write before it enters the log, and again only if what it read has changed. Bulk
+// writes, light restrictions and other writes each have 128 MiB of queue, and past that are refused.
 //
 // # The start-up rule
 //

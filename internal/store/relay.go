@@ -57,7 +57,8 @@ func (s *server) relay(req *wire.WriteRequest, reply transport.Reply) {
 	}
 	peer := peers.To(s.cfg.Voters[to])
 	before := peer.Losses()
-	encoded, _ := (&wire.WriteRequest{Command: req.Command, Poll: req.Poll, Date: req.Date}).MarshalVT() // only a short buffer fails
+	req.RelayTo = 0
+	encoded, _ := req.MarshalVT() // only a short buffer fails
 	peer.Go(wire.MethodWrite, encoded, 0, func(answer []byte, err error) {
 		release()
 		// A connection that was only reset proves nothing.

@@ -150,6 +150,8 @@ type arrival struct {
 	onlyRecords bool
 	// steps has the revisions of the request's writes so far, if it makes several. It is not late for those.
 	steps []uint64
+	// wrote is set once any write of the request has been saved.
+	wrote *atomic.Bool
 }
 
 type arrivalKey struct{}
@@ -159,7 +161,7 @@ func (svc *Service) NoteArrival(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !calls.Of(r.URL.Path).Is(calls.ForUser) {
 			known := svc.newestKnown() // before the clock is read, so that it is no newer than its date
-			arrived := arrival{before: svc.past.oldest(), header: r.Header.Get(header.Basis), read: time.Now()}
+			arrived := arrival{before: svc.past.oldest(), header: r.Header.Get(header.Basis), read: time.Now(), wrote: new(atomic.Bool)}
 			if arrived.header == "" {
 				arrived.land(func() time.Duration { return sockets.LayUnread(r.Context()) })
 				arrived.inStall = svc.past.missedTickAt(arrived.landed, arrived.read)

@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,7 +42,7 @@ func (svc *Service) writePermissions(
 	if err != nil {
 		return nil, err
 	}
-	w.command.Bulk = isBulk(req.Changes)
+	w.command.Bulk, w.restricts = isBulk(req.Changes), slices.ContainsFunc(req.Changes, isRestriction)
 	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
 	if protocol.InForce(wire.RulesProtocol) { // a replica of release 0.3.1 stops at this field
 		cmd.PastTime = svc.Follower.Fencer.PastTime()
@@ -72,11 +73,15 @@ func (svc *Service) writePermissions(
 func isBulk(changes []*picketv1.PermissionChange) bool {
 	grants := 0
 	for _, change := range changes {
-		if permissions.Restricted(change) == nil {
+		if !isRestriction(change) {
 			grants++
 		}
 	}
 	return grants >= bulkItems || len(changes) >= bulkRestrictions
+}
+
+func isRestriction(change *picketv1.PermissionChange) bool {
+	return permissions.Restricted(change) != nil
 }
 
 // knownDocuments returns those that the request restricts and that have content.
@@ -115,5 +120,6 @@ func (svc *Service) WriteCredential(ctx context.Context, req *picketv1.CreateKey
 	if err != nil {
 		return "", err
 	}
+	w.restricts = true // it may revoke a key, and no flood may keep the operator from making one
 	return w.commit(ctx, &wire.PermissionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}}, &wire.PermissionResult{})
 }

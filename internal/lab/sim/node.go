@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,6 +49,8 @@ type node struct {
 	trusted  bool
 	observed uint64 // how far the model has read this life's history
 	settling bool
+	// applyTime is what each entry that waits to be applied adds to a job, on a slow machine.
+	applyTime time.Duration
 	// stopped, if set, runs once after a clean stop, in place of the restart.
 	stopped func()
 }
@@ -180,7 +183,7 @@ func (n *node) Send(to int, m *wire.Envelope) {
 
 // Go implements replica.Host.
 func (n *node) Go(work, done func()) {
-	n.after(n.w.about(n.w.weather.diskDelay), func() {
+	n.after(n.w.about(n.w.weather.diskDelay)+n.timeToApply(), func() {
 		work()
 		n.observe()
 		n.after(n.w.about(n.w.weather.diskDelay)/4, func() {
@@ -188,6 +191,13 @@ func (n *node) Go(work, done func()) {
 			n.settleSoon()
 		})
 	})
+}
+
+func (n *node) timeToApply() time.Duration {
+	if n.applyTime == 0 || n.replica == nil {
+		return 0
+	}
+	return n.applyTime * time.Duration(n.replica.Unapplied())
 }
 
 // observe shows the model whatever the replica could show a client.

@@ -14,13 +14,15 @@ import (
 const (
 	faultsFor     = 12 * time.Second
 	recoveryLimit = 60 * time.Second
+	// One seed in floodEvery has a flood too.
+	floodEvery = 5
 )
 
 // Counts says how much a run did.
 type Counts struct {
 	Events, Faults, BadDisks, Elections, Transfers             int
 	Replacements, Setbacks, Holds, HistoryRefusals, Rehearsals int
-	Repairs, BuildChanges, Raises                              int
+	Repairs, BuildChanges, Raises, Floods                      int
 	Acknowledged, Answered, Refused, Resumed                   int
 }
 
@@ -29,7 +31,7 @@ func (c *Counts) Add(o Counts) {
 	*c = Counts{c.Events + o.Events, c.Faults + o.Faults, c.BadDisks + o.BadDisks, c.Elections + o.Elections, c.Transfers + o.Transfers,
 		c.Replacements + o.Replacements, c.Setbacks + o.Setbacks, c.Holds + o.Holds,
 		c.HistoryRefusals + o.HistoryRefusals, c.Rehearsals + o.Rehearsals,
-		c.Repairs + o.Repairs, c.BuildChanges + o.BuildChanges, c.Raises + o.Raises,
+		c.Repairs + o.Repairs, c.BuildChanges + o.BuildChanges, c.Raises + o.Raises, c.Floods + o.Floods,
 		c.Acknowledged + o.Acknowledged, c.Answered + o.Answered, c.Refused + o.Refused, c.Resumed + o.Resumed}
 }
 
@@ -48,6 +50,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	return w.play(drawShape(w.rand), func() {
 		w.startWorkload()
 		w.startFaults()
+		if seed%floodEvery == 0 {
+			w.after(faultsFor/4, w.overwhelm)
+		}
 		w.runFor(faultsFor)
 		w.recover()
 	})

@@ -61,6 +61,7 @@ func TestSeeds(t *testing.T) {
 	require.Positive(t, total.Resumed, "no gateway used a saved mirror")
 	require.Positive(t, total.Repairs)
 	require.Positive(t, total.Raises)
+	require.Positive(t, total.Floods)
 	require.Positive(t, total.HistoryRefusals, "no replica served before it had all of the history")
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -22,7 +23,7 @@ type plot func(w *world, leader *node, followers []*node)
 
 // tell returns the first violation in a story.
 func tell(s shape, script plot) error {
-	s.logKeep, s.pageBytes, s.weather = 3, 200, fairWeather
+	s.logKeep, s.pageBytes, s.weather = cmp.Or(s.logKeep, 3), cmp.Or(s.pageBytes, 200), fairWeather
 	for seed := range uint64(5) {
 		w := newWorld(seed, nil)
 		w.calm = true

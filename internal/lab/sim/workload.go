@@ -34,6 +34,9 @@ var markKey = keys.Seen.Key("write")
 type write struct {
 	number int
 	store  token.Store
+	author string
+	// bulk makes sure that it is one, as some of the others are.
+	bulk bool
 	// One of these.
 	edge    *edge
 	version *versionChange
@@ -116,6 +119,13 @@ func (w *world) limit(wr *write) *write {
 	return wr
 }
 
+func (wr *write) restricts() bool {
+	if e := wr.edge; e != nil {
+		return e.remove || e.relation == "blocked"
+	}
+	return wr.version.retract || wr.version.expire
+}
+
 func (wr *write) body() ([]byte, error) {
 	mark := &wire.RawWrite{Entries: []*wire.RawWrite_Entry{{Key: markKey, Value: []byte(strconv.Itoa(wr.number))}}}
 	if e := wr.edge; e != nil {
@@ -149,7 +159,7 @@ func (w *world) submit(g *gateway, wr *write) *write {
 	wr.number, wr.after, wr.sentAt = len(w.model.writes), w.model.acknowledged, w.trueTime()
 	body, err := wr.body()
 	w.must(err)
-	command := &wire.Command{RequestId: fmt.Sprint(wr.number), Body: body, Bulk: w.chance(0.1)}
+	command := &wire.Command{RequestId: fmt.Sprint(wr.number), Author: wr.author, Body: body, Bulk: w.chance(0.1) && wr.author == "" || wr.bulk}
 	g.step(func() {
 		sent := false
 		send := func(stamp token.Point, err error) {
@@ -193,6 +203,7 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, p
 			}
 		})
 		w.must(err)
+		queued.Restricts = wr.restricts()
 		r.Write(queued)
 		to.settleSoon()
 	}, func(resp *wire.WriteResponse, err error) {

@@ -52,7 +52,11 @@ type Envelope struct {
 	// Raft will answer this message, so the sender has made a call of it, and the answer can be its reply.
 	ExpectsAnswer bool `protobuf:"varint,15,opt,name=expects_answer,json=expectsAnswer,proto3" json:"expects_answer,omitempty"`
 	// In such a reply: the term in which the sender could not deliver a write to the receiver.
-	Undelivered   uint64 `protobuf:"varint,16,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
+	Undelivered uint64 `protobuf:"varint,16,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
+	// The last entry that the sender has applied. It only paces a leader's log. Release 0.4.0 neither sends nor reads it.
+	Applied *uint64 `protobuf:"varint,17,opt,name=applied,proto3,oneof" json:"applied,omitempty"`
+	// The sender's writes wait for that, so the receiver should tell it at once, in a message that may have nothing else.
+	WantsProgress bool `protobuf:"varint,18,opt,name=wants_progress,json=wantsProgress,proto3" json:"wants_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +201,20 @@ func (x *Envelope) GetUndelivered() uint64 {
 		return x.Undelivered
 	}
 	return 0
+}
+
+func (x *Envelope) GetApplied() uint64 {
+	if x != nil && x.Applied != nil {
+		return *x.Applied
+	}
+	return 0
+}
+
+func (x *Envelope) GetWantsProgress() bool {
+	if x != nil {
+		return x.WantsProgress
+	}
+	return false
 }
 
 // An entry's place in the Raft log.
@@ -1956,7 +1974,7 @@ var File_picket_wire_replica_proto protoreflect.FileDescriptor
 
 const file_picket_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xdb\x05\n" +
+	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xad\x06\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12\x12\n" +
@@ -1974,7 +1992,11 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\trehearsed\x18\r \x01(\x06R\trehearsed\x12&\n" +
 	"\x0fhear_from_terms\x18\x0e \x03(\x04R\rhearFromTerms\x12%\n" +
 	"\x0eexpects_answer\x18\x0f \x01(\bR\rexpectsAnswer\x12 \n" +
-	"\vundelivered\x18\x10 \x01(\x04R\vundelivered\"3\n" +
+	"\vundelivered\x18\x10 \x01(\x04R\vundelivered\x12\x1d\n" +
+	"\aapplied\x18\x11 \x01(\x04H\x00R\aapplied\x88\x01\x01\x12%\n" +
+	"\x0ewants_progress\x18\x12 \x01(\bR\rwantsProgressB\n" +
+	"\n" +
+	"\b_applied\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x05\n" +
@@ -2214,6 +2236,7 @@ func file_picket_wire_replica_proto_init() {
 		return
 	}
 	file_picket_wire_store_proto_init()
+	file_picket_wire_replica_proto_msgTypes[0].OneofWrappers = []any{}
 	file_picket_wire_replica_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -399,6 +399,16 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Restricts {
+		i--
+		if m.Restricts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Date != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Date))
 		i--
@@ -1708,6 +1718,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	}
 	if m.Date != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Date))
+	}
+	if m.Restricts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3224,6 +3237,26 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restricts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restricts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -32,6 +33,8 @@ type applier struct {
 	lineage  *wire.Lineage
 	applied  uint64 // as of the last job that ended
 	applying bool
+	// toApply repeats committed, for other goroutines.
+	toApply atomic.Uint64
 	// applyingSince is the tick at which the running job began.
 	applyingSince int
 	flushing      bool
@@ -45,6 +48,7 @@ type applier struct {
 
 func (r *Replica) applyNext() {
 	r.pinForComparison()
+	r.toApply.Store(r.committed)
 	if r.applying || r.applied >= r.committed || r.err != nil || r.silent {
 		return
 	}

@@ -144,6 +144,7 @@ func (r *Replica) drain() {
 			return
 		}
 		r.committed = max(r.committed, ready.GetCommit())
+		r.pacer.noteCommitted(r.committed, r.cfg.Host.Elapsed())
 		for _, read := range ready.ReadStates {
 			nonce := binary.LittleEndian.Uint64(read.RequestCtx)
 			if done := r.reads[nonce]; done != nil {

@@ -12,16 +12,16 @@ import (
 
 // Any goroutine may call the methods in this file.
 
-// How long a poll may wait for its revision, and for its request. A request
-// may never come, or come inside a fetched state.
 const (
-	awaitLimit   = 5 * time.Second
-	requestLimit = 250 * time.Millisecond
+	// awaitLimit is how long a poll may wait for its revision.
+	awaitLimit = 5 * time.Second
+	// RequestLimit is how long it may wait for its request, which may never come, or come inside a fetched state.
+	RequestLimit = 250 * time.Millisecond
 )
 
 // Poll answers from memory, at once or when what it awaits is applied.
 func (r *Replica) Poll(req *wire.PollRequest, reply func(*wire.PollResponse, error)) {
-	r.feed.AwaitRequest(req.AwaitRequest, int(requestLimit/TickEvery), func() {
+	r.feed.AwaitRequest(req.AwaitRequest, int(RequestLimit/TickEvery), func() {
 		r.feed.Poll(req, int(awaitLimit/TickEvery), func(resp *wire.PollResponse, err error) {
 			if (err != nil || resp.Unsure) && r.feed.Disputes(req.Witnessed) {
 				r.disputed.Store(&req.Witnessed)
@@ -42,6 +42,15 @@ func (r *Replica) Await(revision uint64, limit time.Duration, wake func()) {
 
 // Applied returns the applied point, if the replica is serving.
 func (r *Replica) Applied() (*wire.Point, error) { return r.feed.Applied() }
+
+// Unapplied returns about how many committed entries wait to be applied. It is 0 unless the replica is serving.
+func (r *Replica) Unapplied() uint64 {
+	applied, err := r.feed.Applied()
+	if err != nil {
+		return 0
+	}
+	return max(r.toApply.Load(), applied.Revision) - applied.Revision
+}
 
 // View pins the state, if the replica is serving and has reached the revision.
 func (r *Replica) View(atLeast uint64) (*state.View, error) {

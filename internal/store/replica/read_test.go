@@ -28,6 +28,6 @@ func TestAPollForARequestIsAnsweredWhenThatIsApplied(t *testing.T) {
 	require.Empty(t, answers, "it is only in the log")
 	s.deliver(1, raftFrom(1, raftpb.MsgHeartbeat, 1, &raftpb.Message{Commit: new(uint64(2))}))
 	require.Equal(t, map[string]uint64{"r": 2}, answers)
-	s.tick(int(requestLimit / TickEvery))
+	s.tick(int(RequestLimit / TickEvery))
 	require.Contains(t, answers, "lost")
 }

@@ -27,8 +27,7 @@ const (
 
 // A heldWrite is the bulk write that a leader is having rehearsed.
 type heldWrite struct {
-	write *Write
-	id    uint64
+	id uint64
 	// rehearsedBy lists the peers that have finished.
 	rehearsedBy []*peer
 	// deadline is 0 until the leader has finished too.
@@ -54,7 +53,7 @@ func (r *Replica) rehearsed(w *Write) bool {
 		return true
 	}
 	if r.held == nil {
-		r.held = &heldWrite{write: w, id: r.nonce()}
+		r.held = &heldWrite{id: r.nonce()}
 		request := &wire.Rehearsal{Id: r.held.id, Command: w.encoded, After: r.bulkIndex}
 		r.rehearser.next, r.rehearser.nextFor = request, nil
 		for _, p := range r.peers {

@@ -81,6 +81,7 @@ type Replica struct {
 	gatewayNotes
 	losses
 	admission
+	progress
 	applier
 	transfers
 	dater      dater
@@ -241,6 +242,7 @@ func (r *Replica) send(to *peer, m *wire.Envelope) {
 	if r.updateNote(); r.err == nil {
 		m.Incarnation, m.ToIncarnation, m.Roster = r.incarnation, to.incarnation, r.roster
 		m.HearFromTerms = r.hearFromTerms
+		r.tellProgress(to, m)
 		r.cfg.Host.Send(to.index, m)
 	}
 }
@@ -262,7 +264,7 @@ func (r *Replica) Receive(from int, m *wire.Envelope) {
 	if r.mergeRoster(m.Roster); r.err != nil {
 		return
 	}
-	p.heardAt = r.ticks
+	p.heardAt, p.applied, p.wantsProgress = r.ticks, m.Applied, m.WantsProgress
 	r.requireHearing(m.HearFromTerms...)
 	switch {
 	case len(m.Raft) > 0:
@@ -314,6 +316,7 @@ func (r *Replica) Settle() {
 	r.catchUp()
 	r.sendAppends()
 	r.applyNext()
+	r.reportProgress()
 	r.rehearseNext()
 	r.compact()
 	r.boundReplay()

@@ -28,6 +28,7 @@ type script struct {
 	sent    []sent
 	jobs    []func()
 	onSend  func(sent)
+	clock   time.Duration
 	// notices is what the replica sent when it was stopped.
 	notices []sent
 }
@@ -66,7 +67,7 @@ func (s *script) synced() *vfs.MemFS { return s.fs.CrashClone(vfs.CrashCloneCfg{
 
 func (s *script) Now() time.Time { return time.Unix(0, 0) }
 
-func (s *script) Elapsed() time.Duration { return 0 }
+func (s *script) Elapsed() time.Duration { return s.clock }
 
 func (s *script) Go(work, done func()) { s.jobs = append(s.jobs, work, done) }
 

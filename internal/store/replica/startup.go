@@ -32,6 +32,9 @@ const maxTermJump = 1 << 32
 type peer struct {
 	index   int
 	heardAt int
+	// applied and wantsProgress are those of its last message.
+	applied       *uint64
+	wantsProgress bool
 
 	// incarnation is the peer's incarnation that this replica believes in. A new one must echo
 	// challenge, which then changes, so a delayed greeting can't bring back an old one.

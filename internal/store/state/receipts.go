@@ -121,12 +121,13 @@ func (s *State) repeat(entry *wire.LogEntry, command *wire.Command) (effect Effe
 	return replay(receipt, command, s.header.Position.Point.History), true, err
 }
 
-// Repeat returns the answer that a command would get in the log, if its request id has been served.
-func (v *View) Repeat(command *wire.Command) (effect Effect, found bool, err error) {
-	err = v.state.use(func() error {
-		receipt, err := findReceipt(v.snapshot, v.ageMs, v.Position.ProtocolInForce(), command.Author, command.RequestId)
+// Repeat returns the answer that a command would get in the log of a history, if its request id has been served.
+// It doesn't wait for the entry that is being applied.
+func (s *State) Repeat(command *wire.Command, history uint64) (effect Effect, found bool, err error) {
+	err = s.use(func() error {
+		receipt, err := findReceipt(s.db, s.ageMs.Load(), s.Protocol(), command.Author, command.RequestId)
 		if found = receipt != nil; found {
-			effect = replay(receipt, command, v.Position.Point.History)
+			effect = replay(receipt, command, history)
 		}
 		return err
 	})
