@@ -1,5 +1,7 @@
 # Which documents a sync may withdraw
 
+The roster stands. What this says of stale and overlapping exports is outdated: see [One gate for every change by a feed](one-gate-for-feeds.md).
+
 **Problem.** A row that was deleted from a table stayed searchable after the next full export. No record says which feed a document came from, so nothing could tell what was missing.
 
 | option | why not |

@@ -38,7 +38,7 @@ var keyKinds = []struct {
 	{"CopyPrefix", token.Versions, keys.VersionKey(keys.CopyID("d", 1)), fate{true, "copyHeld"}},
 	{"Roots", token.Versions, keys.Roots.Key("r"), onlyReplayed},
 	{"Marks MarksPrefix MarksPage", token.Versions, keys.MarksPrefix("d"), fate{true, "listDocuments"}},
-	{"Sources RegisterPrefix RosterPage", token.Versions, keys.Sources.Key("s"), asRecord},
+	{"Sources RegisterPrefix RosterPage ExportedAtPrefix", token.Versions, keys.Sources.Key("s"), asRecord},
 	{"CopiesSource", token.Versions, keys.Sources.Key(keys.CopiesSource), clustersOwn},
 	{"Retention AllLinksPrefix LinksFromPrefix LinkKeys", token.Versions, keys.LinksFromPrefix("d"), fate{true, "listDocuments, which withdraws the giver"}},
 	{"LinksToPrefix LinksBetweenPrefix", token.Versions, keys.LinksToPrefix("d"), onlyReplayed},

@@ -10,6 +10,7 @@ import (
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/ingest/roster"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -41,7 +42,7 @@ func (l *lister) listDocuments(n *news) error {
 			}
 		}
 	}
-	ourTakers := n.edits.takers()
+	ourTakers, theirExports := n.edits.takers(), n.theirExports()
 	if err := l.noteMovedTwice(n, ourTakers); err != nil {
 		return err
 	}
@@ -53,7 +54,7 @@ func (l *lister) listDocuments(n *news) error {
 		for _, doc := range reachable(c.id, takers) {
 			c.marks = append(c.marks, marks[doc]...)
 		}
-		c.hasGiven = len(takers[c.id]) > 0 || c.theirs.MovedTo != ""
+		c.hasGiven, c.theirExports = len(takers[c.id]) > 0 || c.theirs.MovedTo != "", theirExports
 		lacksMarks := c.isRetractedSince() && len(c.marks) == 0 && !keys.WhollyRetracted(c.theirs)
 		if c.ours.MovedTo != "" && !c.hasGiven && !lacksMarks {
 			l.renamed[c.id] = c.ours.MovedTo
@@ -93,6 +94,8 @@ type documentChange struct {
 	since              uint64
 	marks              [][]byte
 	hasGiven           bool
+	// theirExports has the old cluster's full exports, by their sources.
+	theirExports map[string]roster.Exports
 }
 
 func isServedDocument(key []byte) bool {
@@ -145,6 +148,7 @@ func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 		return false
 	case c.isRetractedSince(), c.hasNewerLine() && (!wantsEarlier || c.hasGiven):
 		return true
+	case c.isOutdatedThere():
 	case !c.isWrittenHere():
 		if c.theirs.Number < restored { // ours is the later
 			return false
@@ -163,7 +167,7 @@ func (c documentChange) theirRecord(wantsEarlier bool) *wire.Version {
 	forgetRevisions(theirs)
 	theirs.PresentIds = nil
 	if wantsEarlier && !c.hasGiven { // the operator may want to load earlier lines
-		theirs.LineAt, theirs.Stays = c.ours.LineAt, c.ours.Stays
+		theirs.LineAt, theirs.Stays, theirs.Feeds = c.ours.LineAt, c.ours.Stays, c.ours.Feeds
 	}
 	return theirs
 }
@@ -288,7 +292,7 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	isUnknown := stored == nil || r.Kind == kindUnknown && v.Placeholder
 	isMeant := isUnknown || r.withdraws(v)
 	isLacking := isMeant && (!theirs.Retracted || stored != nil && theirs.MovedTo != "")
-	other, sent := theirs, theirs.GetSourceVersion()
+	other, sent := theirs, sentVersion(theirs)
 	if isUnknown || r.Adopts && v.Number == r.Version && !v.Retracted {
 		v, other = adopt(theirs, v), v
 	}
@@ -308,6 +312,7 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	}
 	if isMeant {
 		d.withdrawUntil(sent)
+		joinFeedWords(v, other, other == theirs)
 	}
 	for _, page := range r.Marks {
 		key, value := keys.MarksPage(r.Document, page)

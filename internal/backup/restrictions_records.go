@@ -154,7 +154,7 @@ func (r restriction) join(p pair) ([]byte, error) {
 	case bytes.HasPrefix(r.Key, keys.NotePrefix):
 		return rules.MergeNotes(ours, r.Value, time.Now())
 	case bucket == keys.Sources:
-		return mergeDocumentHistories(ours, r.Value, time.Now())
+		return joinSourceRecords(r.Key, ours, r.Value)
 	}
 	return nil, errors.ErrUnsupported
 }

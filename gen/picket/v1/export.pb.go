@@ -613,7 +613,9 @@ type StoredDocument struct {
 	// Its version is known to be from after the moves up to line_at.
 	Stays bool `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
 	// The id has never had a document, and has a record only because a move has named it.
-	Placeholder   bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
+	Placeholder bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
+	// The sources whose feeds have this version.
+	Feeds         []string `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +874,13 @@ func (x *StoredDocument) GetPlaceholder() bool {
 	return false
 }
 
+func (x *StoredDocument) GetFeeds() []string {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1043,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x9a\t\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xb1\t\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1070,7 +1079,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\aleft_at\x18x \x01(\x03R\x06leftAt\x12\x17\n" +
 	"\aline_at\x18y \x01(\x03R\x06lineAt\x12\x14\n" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
-	"\vplaceholder\x18{ \x01(\bR\vplaceholderB\x11\n" +
+	"\vplaceholder\x18{ \x01(\bR\vplaceholder\x12\x15\n" +
+	"\x05feeds\x18\x96\x01 \x03(\tR\x05feedsB\x11\n" +
 	"\x0f_source_versionJ\x04\b\x1e\x10\x1fJ\x04\b$\x10%J\x04\b(\x10)J\x04\b.\x10/J\x04\b/\x100J\x04\b0\x101\"\xef\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

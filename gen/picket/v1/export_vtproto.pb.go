@@ -564,6 +564,17 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Feeds) > 0 {
+		for iNdEx := len(m.Feeds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Feeds[iNdEx])
+			copy(dAtA[i:], m.Feeds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Feeds[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.Placeholder {
 		i--
 		if m.Placeholder {
@@ -1312,6 +1323,12 @@ func (m *StoredDocument) SizeVT() (n int) {
 	}
 	if m.Placeholder {
 		n += 3
+	}
+	if len(m.Feeds) > 0 {
+		for _, s := range m.Feeds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3776,6 +3793,38 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Placeholder = bool(v != 0)
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Feeds = append(m.Feeds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

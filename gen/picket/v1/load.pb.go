@@ -24,6 +24,123 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WithdrawFilesRequest_Row_Kind int32
+
+const (
+	WithdrawFilesRequest_Row_KIND_UNSPECIFIED WithdrawFilesRequest_Row_Kind = 0
+	// A full export lacks it.
+	WithdrawFilesRequest_Row_KIND_LACKED WithdrawFilesRequest_Row_Kind = 1
+	// Its line has no text.
+	WithdrawFilesRequest_Row_KIND_EMPTIED WithdrawFilesRequest_Row_Kind = 2
+	// Its line deletes it. The document is retracted, also if it has yet to come.
+	WithdrawFilesRequest_Row_KIND_DELETED WithdrawFilesRequest_Row_Kind = 3
+)
+
+// Enum value maps for WithdrawFilesRequest_Row_Kind.
+var (
+	WithdrawFilesRequest_Row_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_LACKED",
+		2: "KIND_EMPTIED",
+		3: "KIND_DELETED",
+	}
+	WithdrawFilesRequest_Row_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_LACKED":      1,
+		"KIND_EMPTIED":     2,
+		"KIND_DELETED":     3,
+	}
+)
+
+func (x WithdrawFilesRequest_Row_Kind) Enum() *WithdrawFilesRequest_Row_Kind {
+	p := new(WithdrawFilesRequest_Row_Kind)
+	*p = x
+	return p
+}
+
+func (x WithdrawFilesRequest_Row_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WithdrawFilesRequest_Row_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_picket_v1_load_proto_enumTypes[0].Descriptor()
+}
+
+func (WithdrawFilesRequest_Row_Kind) Type() protoreflect.EnumType {
+	return &file_picket_v1_load_proto_enumTypes[0]
+}
+
+func (x WithdrawFilesRequest_Row_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WithdrawFilesRequest_Row_Kind.Descriptor instead.
+func (WithdrawFilesRequest_Row_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{13, 1, 0}
+}
+
+type WithdrawFilesResponse_Outcome int32
+
+const (
+	WithdrawFilesResponse_OUTCOME_UNSPECIFIED WithdrawFilesResponse_Outcome = 0
+	WithdrawFilesResponse_OUTCOME_WITHDRAWN   WithdrawFilesResponse_Outcome = 1
+	// It was not in service.
+	WithdrawFilesResponse_OUTCOME_NOTED WithdrawFilesResponse_Outcome = 2
+	// The source had dropped it already.
+	WithdrawFilesResponse_OUTCOME_SETTLED WithdrawFilesResponse_Outcome = 3
+	// The source has said otherwise since.
+	WithdrawFilesResponse_OUTCOME_OUTDATED WithdrawFilesResponse_Outcome = 4
+	// It stays in service, since another source has its version.
+	WithdrawFilesResponse_OUTCOME_ANOTHERS WithdrawFilesResponse_Outcome = 5
+)
+
+// Enum value maps for WithdrawFilesResponse_Outcome.
+var (
+	WithdrawFilesResponse_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "OUTCOME_WITHDRAWN",
+		2: "OUTCOME_NOTED",
+		3: "OUTCOME_SETTLED",
+		4: "OUTCOME_OUTDATED",
+		5: "OUTCOME_ANOTHERS",
+	}
+	WithdrawFilesResponse_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"OUTCOME_WITHDRAWN":   1,
+		"OUTCOME_NOTED":       2,
+		"OUTCOME_SETTLED":     3,
+		"OUTCOME_OUTDATED":    4,
+		"OUTCOME_ANOTHERS":    5,
+	}
+)
+
+func (x WithdrawFilesResponse_Outcome) Enum() *WithdrawFilesResponse_Outcome {
+	p := new(WithdrawFilesResponse_Outcome)
+	*p = x
+	return p
+}
+
+func (x WithdrawFilesResponse_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WithdrawFilesResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_picket_v1_load_proto_enumTypes[1].Descriptor()
+}
+
+func (WithdrawFilesResponse_Outcome) Type() protoreflect.EnumType {
+	return &file_picket_v1_load_proto_enumTypes[1]
+}
+
+func (x WithdrawFilesResponse_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WithdrawFilesResponse_Outcome.Descriptor instead.
+func (WithdrawFilesResponse_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{14, 0}
+}
+
 // A folder or file that was imported. The id of each file in it is its name and the path below it.
 // This is a stored format.
 type Root struct {
@@ -228,8 +345,10 @@ type ListRootsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Roots []*Root                `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	// Covers every write to the version store that was acknowledged before the call.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	History       []byte `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Token   string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	History []byte `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// The cluster takes a FeedDate. It doesn't until its upgrade to protocol 9 is finalized.
+	DatesFeeds    bool `protobuf:"varint,150,opt,name=dates_feeds,json=datesFeeds,proto3" json:"dates_feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +402,13 @@ func (x *ListRootsResponse) GetHistory() []byte {
 		return x.History
 	}
 	return nil
+}
+
+func (x *ListRootsResponse) GetDatesFeeds() bool {
+	if x != nil {
+		return x.DatesFeeds
+	}
+	return false
 }
 
 type SaveRootsRequest struct {
@@ -1088,6 +1214,14 @@ func (x *Move) GetPending() bool {
 
 type WithdrawFilesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rows need a date, and go with neither files nor transfers. A full export's date counts even if there are no rows.
+	Rows []*WithdrawFilesRequest_Row `protobuf:"bytes,150,rep,name=rows,proto3" json:"rows,omitempty"`
+	Date *FeedDate                   `protobuf:"bytes,151,opt,name=date,proto3" json:"date,omitempty"`
+	// As in Load.
+	Source string `protobuf:"bytes,152,opt,name=source,proto3" json:"source,omitempty"`
+	Stale  bool   `protobuf:"varint,153,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Only says what would become of the rows.
+	Preview bool `protobuf:"varint,154,opt,name=preview,proto3" json:"preview,omitempty"`
 	// May be empty if there are transfers.
 	Files     []*WithdrawFilesRequest_File `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	RequestId string                       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1127,6 +1261,41 @@ func (*WithdrawFilesRequest) Descriptor() ([]byte, []int) {
 	return file_picket_v1_load_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *WithdrawFilesRequest) GetRows() []*WithdrawFilesRequest_Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *WithdrawFilesRequest) GetDate() *FeedDate {
+	if x != nil {
+		return x.Date
+	}
+	return nil
+}
+
+func (x *WithdrawFilesRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *WithdrawFilesRequest) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *WithdrawFilesRequest) GetPreview() bool {
+	if x != nil {
+		return x.Preview
+	}
+	return false
+}
+
 func (x *WithdrawFilesRequest) GetFiles() []*WithdrawFilesRequest_File {
 	if x != nil {
 		return x.Files
@@ -1149,8 +1318,12 @@ func (x *WithdrawFilesRequest) GetTransfers() []*Transfer {
 }
 
 type WithdrawFilesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// One for each row, by the records as they were just before the write.
+	Outcomes []WithdrawFilesResponse_Outcome `protobuf:"varint,150,rep,packed,name=outcomes,proto3,enum=picket.v1.WithdrawFilesResponse_Outcome" json:"outcomes,omitempty"`
+	// The export_at of the source's latest full export before this request.
+	ExportedAt    int64 `protobuf:"varint,151,opt,name=exported_at,json=exportedAt,proto3" json:"exported_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,6 +1363,20 @@ func (x *WithdrawFilesResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *WithdrawFilesResponse) GetOutcomes() []WithdrawFilesResponse_Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *WithdrawFilesResponse) GetExportedAt() int64 {
+	if x != nil {
+		return x.ExportedAt
+	}
+	return 0
 }
 
 type AwaitIndexRequest struct {
@@ -1425,11 +1612,72 @@ func (x *WithdrawFilesRequest_File) GetMayReturn() bool {
 	return false
 }
 
+// What a feed says of an id, which need not have a document.
+type WithdrawFilesRequest_Row struct {
+	state         protoimpl.MessageState        `protogen:"open.v1"`
+	DocumentId    string                        `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	Kind          WithdrawFilesRequest_Row_Kind `protobuf:"varint,2,opt,name=kind,proto3,enum=picket.v1.WithdrawFilesRequest_Row_Kind" json:"kind,omitempty"`
+	SourceVersion *uint64                       `protobuf:"varint,3,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawFilesRequest_Row) Reset() {
+	*x = WithdrawFilesRequest_Row{}
+	mi := &file_picket_v1_load_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawFilesRequest_Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawFilesRequest_Row) ProtoMessage() {}
+
+func (x *WithdrawFilesRequest_Row) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_load_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawFilesRequest_Row.ProtoReflect.Descriptor instead.
+func (*WithdrawFilesRequest_Row) Descriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{13, 1}
+}
+
+func (x *WithdrawFilesRequest_Row) GetDocumentId() string {
+	if x != nil {
+		return x.DocumentId
+	}
+	return ""
+}
+
+func (x *WithdrawFilesRequest_Row) GetKind() WithdrawFilesRequest_Row_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return WithdrawFilesRequest_Row_KIND_UNSPECIFIED
+}
+
+func (x *WithdrawFilesRequest_Row) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
 var File_picket_v1_load_proto protoreflect.FileDescriptor
 
 const file_picket_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x14picket/v1/load.proto\x12\tpicket.v1\x1a\x16picket/v1/export.proto\"\x93\x01\n" +
+	"\x14picket/v1/load.proto\x12\tpicket.v1\x1a\x16picket/v1/export.proto\x1a\x16picket/v1/picket.proto\"\x93\x01\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
@@ -1443,11 +1691,13 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\ahistory\x18\x02 \x01(\fR\ahistory\x12\x1a\n" +
 	"\bexpected\x18\x03 \x01(\fR\bexpected\"*\n" +
 	"\x10ListRootsRequest\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\"j\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\"\x8c\x01\n" +
 	"\x11ListRootsResponse\x12%\n" +
 	"\x05roots\x18\x01 \x03(\v2\x0f.picket.v1.RootR\x05roots\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\fR\ahistory\"\xff\x01\n" +
+	"\ahistory\x18\x03 \x01(\fR\ahistory\x12 \n" +
+	"\vdates_feeds\x18\x96\x01 \x01(\bR\n" +
+	"datesFeeds\"\xff\x01\n" +
 	"\x10SaveRootsRequest\x12<\n" +
 	"\achanges\x18\x01 \x03(\v2\".picket.v1.SaveRootsRequest.ChangeR\achanges\x12\x1d\n" +
 	"\n" +
@@ -1524,8 +1774,13 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x17\n" +
 	"\aends_at\x18x \x01(\x03R\x06endsAt\x12\x18\n" +
-	"\apending\x18y \x01(\bR\apending\"\xa0\x03\n" +
-	"\x14WithdrawFilesRequest\x12:\n" +
+	"\apending\x18y \x01(\bR\apending\"\xc8\x06\n" +
+	"\x14WithdrawFilesRequest\x128\n" +
+	"\x04rows\x18\x96\x01 \x03(\v2#.picket.v1.WithdrawFilesRequest.RowR\x04rows\x12(\n" +
+	"\x04date\x18\x97\x01 \x01(\v2\x13.picket.v1.FeedDateR\x04date\x12\x17\n" +
+	"\x06source\x18\x98\x01 \x01(\tR\x06source\x12\x15\n" +
+	"\x05stale\x18\x99\x01 \x01(\bR\x05stale\x12\x19\n" +
+	"\apreview\x18\x9a\x01 \x01(\bR\apreview\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x121\n" +
@@ -1540,9 +1795,30 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x0esource_version\x18\x06 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"may_return\x18\x82\x01 \x01(\bR\tmayReturnB\x11\n" +
-	"\x0f_source_version\"-\n" +
+	"\x0f_source_version\x1a\xf6\x01\n" +
+	"\x03Row\x12\x1f\n" +
+	"\vdocument_id\x18\x01 \x01(\tR\n" +
+	"documentId\x12<\n" +
+	"\x04kind\x18\x02 \x01(\x0e2(.picket.v1.WithdrawFilesRequest.Row.KindR\x04kind\x12*\n" +
+	"\x0esource_version\x18\x03 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01\"Q\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_LACKED\x10\x01\x12\x10\n" +
+	"\fKIND_EMPTIED\x10\x02\x12\x10\n" +
+	"\fKIND_DELETED\x10\x03B\x11\n" +
+	"\x0f_source_version\"\xa6\x02\n" +
 	"\x15WithdrawFilesResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\".\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12E\n" +
+	"\boutcomes\x18\x96\x01 \x03(\x0e2(.picket.v1.WithdrawFilesResponse.OutcomeR\boutcomes\x12 \n" +
+	"\vexported_at\x18\x97\x01 \x01(\x03R\n" +
+	"exportedAt\"\x8d\x01\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11OUTCOME_WITHDRAWN\x10\x01\x12\x11\n" +
+	"\rOUTCOME_NOTED\x10\x02\x12\x13\n" +
+	"\x0fOUTCOME_SETTLED\x10\x03\x12\x14\n" +
+	"\x10OUTCOME_OUTDATED\x10\x04\x12\x14\n" +
+	"\x10OUTCOME_ANOTHERS\x10\x05\".\n" +
 	"\x11AwaitIndexRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x03(\tR\aatLeast\"\x14\n" +
 	"\x12AwaitIndexResponse2\xf3\x03\n" +
@@ -1567,59 +1843,68 @@ func file_picket_v1_load_proto_rawDescGZIP() []byte {
 	return file_picket_v1_load_proto_rawDescData
 }
 
-var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_picket_v1_load_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_picket_v1_load_proto_goTypes = []any{
-	(*Root)(nil),                      // 0: picket.v1.Root
-	(*SourceHistory)(nil),             // 1: picket.v1.SourceHistory
-	(*ListRootsRequest)(nil),          // 2: picket.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),         // 3: picket.v1.ListRootsResponse
-	(*SaveRootsRequest)(nil),          // 4: picket.v1.SaveRootsRequest
-	(*SaveRootsResponse)(nil),         // 5: picket.v1.SaveRootsResponse
-	(*DescribeDocumentsRequest)(nil),  // 6: picket.v1.DescribeDocumentsRequest
-	(*RetractionPreview)(nil),         // 7: picket.v1.RetractionPreview
-	(*DescribeDocumentsResponse)(nil), // 8: picket.v1.DescribeDocumentsResponse
-	(*DescribeAccessRequest)(nil),     // 9: picket.v1.DescribeAccessRequest
-	(*DescribeAccessResponse)(nil),    // 10: picket.v1.DescribeAccessResponse
-	(*ObjectAccess)(nil),              // 11: picket.v1.ObjectAccess
-	(*Move)(nil),                      // 12: picket.v1.Move
-	(*WithdrawFilesRequest)(nil),      // 13: picket.v1.WithdrawFilesRequest
-	(*WithdrawFilesResponse)(nil),     // 14: picket.v1.WithdrawFilesResponse
-	(*AwaitIndexRequest)(nil),         // 15: picket.v1.AwaitIndexRequest
-	(*AwaitIndexResponse)(nil),        // 16: picket.v1.AwaitIndexResponse
-	(*SaveRootsRequest_Change)(nil),   // 17: picket.v1.SaveRootsRequest.Change
-	(*WithdrawFilesRequest_File)(nil), // 18: picket.v1.WithdrawFilesRequest.File
-	(*StoredDocument)(nil),            // 19: picket.v1.StoredDocument
-	(*Transfer)(nil),                  // 20: picket.v1.Transfer
+	(WithdrawFilesRequest_Row_Kind)(0), // 0: picket.v1.WithdrawFilesRequest.Row.Kind
+	(WithdrawFilesResponse_Outcome)(0), // 1: picket.v1.WithdrawFilesResponse.Outcome
+	(*Root)(nil),                       // 2: picket.v1.Root
+	(*SourceHistory)(nil),              // 3: picket.v1.SourceHistory
+	(*ListRootsRequest)(nil),           // 4: picket.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),          // 5: picket.v1.ListRootsResponse
+	(*SaveRootsRequest)(nil),           // 6: picket.v1.SaveRootsRequest
+	(*SaveRootsResponse)(nil),          // 7: picket.v1.SaveRootsResponse
+	(*DescribeDocumentsRequest)(nil),   // 8: picket.v1.DescribeDocumentsRequest
+	(*RetractionPreview)(nil),          // 9: picket.v1.RetractionPreview
+	(*DescribeDocumentsResponse)(nil),  // 10: picket.v1.DescribeDocumentsResponse
+	(*DescribeAccessRequest)(nil),      // 11: picket.v1.DescribeAccessRequest
+	(*DescribeAccessResponse)(nil),     // 12: picket.v1.DescribeAccessResponse
+	(*ObjectAccess)(nil),               // 13: picket.v1.ObjectAccess
+	(*Move)(nil),                       // 14: picket.v1.Move
+	(*WithdrawFilesRequest)(nil),       // 15: picket.v1.WithdrawFilesRequest
+	(*WithdrawFilesResponse)(nil),      // 16: picket.v1.WithdrawFilesResponse
+	(*AwaitIndexRequest)(nil),          // 17: picket.v1.AwaitIndexRequest
+	(*AwaitIndexResponse)(nil),         // 18: picket.v1.AwaitIndexResponse
+	(*SaveRootsRequest_Change)(nil),    // 19: picket.v1.SaveRootsRequest.Change
+	(*WithdrawFilesRequest_File)(nil),  // 20: picket.v1.WithdrawFilesRequest.File
+	(*WithdrawFilesRequest_Row)(nil),   // 21: picket.v1.WithdrawFilesRequest.Row
+	(*StoredDocument)(nil),             // 22: picket.v1.StoredDocument
+	(*FeedDate)(nil),                   // 23: picket.v1.FeedDate
+	(*Transfer)(nil),                   // 24: picket.v1.Transfer
 }
 var file_picket_v1_load_proto_depIdxs = []int32{
-	0,  // 0: picket.v1.ListRootsResponse.roots:type_name -> picket.v1.Root
-	17, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
-	1,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
-	7,  // 3: picket.v1.DescribeDocumentsRequest.retraction:type_name -> picket.v1.RetractionPreview
-	19, // 4: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	12, // 5: picket.v1.DescribeDocumentsResponse.moves:type_name -> picket.v1.Move
-	11, // 6: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
-	18, // 7: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
-	20, // 8: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
-	0,  // 9: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
-	0,  // 10: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
-	2,  // 11: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
-	4,  // 12: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
-	6,  // 13: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
-	9,  // 14: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
-	13, // 15: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
-	15, // 16: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
-	3,  // 17: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
-	5,  // 18: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
-	8,  // 19: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
-	10, // 20: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
-	14, // 21: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
-	16, // 22: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: picket.v1.ListRootsResponse.roots:type_name -> picket.v1.Root
+	19, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
+	3,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
+	9,  // 3: picket.v1.DescribeDocumentsRequest.retraction:type_name -> picket.v1.RetractionPreview
+	22, // 4: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	14, // 5: picket.v1.DescribeDocumentsResponse.moves:type_name -> picket.v1.Move
+	13, // 6: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
+	21, // 7: picket.v1.WithdrawFilesRequest.rows:type_name -> picket.v1.WithdrawFilesRequest.Row
+	23, // 8: picket.v1.WithdrawFilesRequest.date:type_name -> picket.v1.FeedDate
+	20, // 9: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
+	24, // 10: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
+	1,  // 11: picket.v1.WithdrawFilesResponse.outcomes:type_name -> picket.v1.WithdrawFilesResponse.Outcome
+	2,  // 12: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
+	2,  // 13: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
+	0,  // 14: picket.v1.WithdrawFilesRequest.Row.kind:type_name -> picket.v1.WithdrawFilesRequest.Row.Kind
+	4,  // 15: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
+	6,  // 16: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
+	8,  // 17: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
+	11, // 18: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
+	15, // 19: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
+	17, // 20: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
+	5,  // 21: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
+	7,  // 22: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
+	10, // 23: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
+	12, // 24: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
+	16, // 25: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
+	18, // 26: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_load_proto_init() }
@@ -1628,20 +1913,23 @@ func file_picket_v1_load_proto_init() {
 		return
 	}
 	file_picket_v1_export_proto_init()
+	file_picket_v1_picket_proto_init()
 	file_picket_v1_load_proto_msgTypes[6].OneofWrappers = []any{}
 	file_picket_v1_load_proto_msgTypes[18].OneofWrappers = []any{}
+	file_picket_v1_load_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_load_proto_rawDesc), len(file_picket_v1_load_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_picket_v1_load_proto_goTypes,
 		DependencyIndexes: file_picket_v1_load_proto_depIdxs,
+		EnumInfos:         file_picket_v1_load_proto_enumTypes,
 		MessageInfos:      file_picket_v1_load_proto_msgTypes,
 	}.Build()
 	File_picket_v1_load_proto = out.File

@@ -208,7 +208,7 @@ func (x LoadOutcome_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadOutcome_Kind.Descriptor instead.
 func (LoadOutcome_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type WritePermissionsRequest struct {
@@ -1522,7 +1522,9 @@ type Load struct {
 	ReportsEnded bool `protobuf:"varint,121,opt,name=reports_ended,json=reportsEnded,proto3" json:"reports_ended,omitempty"`
 	// With files: keys of metadata that say where a file lies and when it was saved. A document that differs only in these
 	// is unchanged, and the caller brings them up to date with PatchDocuments.
-	PatchedKeys   []string `protobuf:"bytes,130,rep,name=patched_keys,json=patchedKeys,proto3" json:"patched_keys,omitempty"`
+	PatchedKeys []string `protobuf:"bytes,130,rep,name=patched_keys,json=patchedKeys,proto3" json:"patched_keys,omitempty"`
+	// Without files: when the source said this. A load without it is the source's latest word.
+	Date          *FeedDate `protobuf:"bytes,150,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1657,105 @@ func (x *Load) GetPatchedKeys() []string {
 	return nil
 }
 
+func (x *Load) GetDate() *FeedDate {
+	if x != nil {
+		return x.Date
+	}
+	return nil
+}
+
+// Places a load among the others of its source. Times are microseconds since 1970.
+// It is refused until the upgrade to release 0.4.1 is finalized.
+type FeedDate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The date of the file.
+	At int64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// Set if the file is part of a full export: the date of that. No load of an earlier date changes the source's documents after it.
+	ExportAt int64 `protobuf:"varint,2,opt,name=export_at,json=exportAt,proto3" json:"export_at,omitempty"`
+	// Set if that export has the rows of an earlier one, and so may be that one again: the earlier date.
+	RepeatsAt int64 `protobuf:"varint,3,opt,name=repeats_at,json=repeatsAt,proto3" json:"repeats_at,omitempty"`
+	// A hash of all the load's rows.
+	Rows uint64 `protobuf:"fixed64,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The operator has given the date.
+	Vouched bool `protobuf:"varint,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// With repeats_at: an export with other rows has come since, and all of this one's text is in its lines. So none of that is new.
+	Replaced      bool `protobuf:"varint,6,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedDate) Reset() {
+	*x = FeedDate{}
+	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedDate) ProtoMessage() {}
+
+func (x *FeedDate) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedDate.ProtoReflect.Descriptor instead.
+func (*FeedDate) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FeedDate) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FeedDate) GetExportAt() int64 {
+	if x != nil {
+		return x.ExportAt
+	}
+	return 0
+}
+
+func (x *FeedDate) GetRepeatsAt() int64 {
+	if x != nil {
+		return x.RepeatsAt
+	}
+	return 0
+}
+
+func (x *FeedDate) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *FeedDate) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *FeedDate) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
 // What a load did with one document.
 type LoadOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1671,13 +1772,17 @@ type LoadOutcome struct {
 	// The chunks that were stored without a vector, since the embedding model gives their text none.
 	// They are found only by their words.
 	UnembeddedChunks []uint32 `protobuf:"varint,30,rep,packed,name=unembedded_chunks,json=unembeddedChunks,proto3" json:"unembedded_chunks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With KIND_OUTDATED: the source has said otherwise in a load with a later date.
+	DatedEarlier bool `protobuf:"varint,150,opt,name=dated_earlier,json=datedEarlier,proto3" json:"dated_earlier,omitempty"`
+	// With KIND_OUTDATED: the source has said otherwise, and it can't be told whether that was before or after.
+	MayBeEarlier  bool `protobuf:"varint,151,opt,name=may_be_earlier,json=mayBeEarlier,proto3" json:"may_be_earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadOutcome) Reset() {
 	*x = LoadOutcome{}
-	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1794,7 @@ func (x *LoadOutcome) String() string {
 func (*LoadOutcome) ProtoMessage() {}
 
 func (x *LoadOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1807,7 @@ func (x *LoadOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadOutcome.ProtoReflect.Descriptor instead.
 func (*LoadOutcome) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LoadOutcome) GetKind() LoadOutcome_Kind {
@@ -1745,6 +1850,20 @@ func (x *LoadOutcome) GetUnembeddedChunks() []uint32 {
 		return x.UnembeddedChunks
 	}
 	return nil
+}
+
+func (x *LoadOutcome) GetDatedEarlier() bool {
+	if x != nil {
+		return x.DatedEarlier
+	}
+	return false
+}
+
+func (x *LoadOutcome) GetMayBeEarlier() bool {
+	if x != nil {
+		return x.MayBeEarlier
+	}
+	return false
 }
 
 type Document struct {
@@ -1797,7 +1916,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1928,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1941,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Document) GetId() string {
@@ -1956,7 +2075,7 @@ type EarlierReading struct {
 
 func (x *EarlierReading) Reset() {
 	*x = EarlierReading{}
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2087,7 @@ func (x *EarlierReading) String() string {
 func (*EarlierReading) ProtoMessage() {}
 
 func (x *EarlierReading) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2100,7 @@ func (x *EarlierReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading.ProtoReflect.Descriptor instead.
 func (*EarlierReading) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EarlierReading) GetTitle() string {
@@ -2014,7 +2133,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2145,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2158,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetText() string {
@@ -2084,7 +2203,7 @@ type PutDocumentsResponse struct {
 
 func (x *PutDocumentsResponse) Reset() {
 	*x = PutDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2215,7 @@ func (x *PutDocumentsResponse) String() string {
 func (*PutDocumentsResponse) ProtoMessage() {}
 
 func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2228,7 @@ func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PutDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutDocumentsResponse) GetToken() string {
@@ -2149,7 +2268,7 @@ type PatchDocumentsRequest struct {
 
 func (x *PatchDocumentsRequest) Reset() {
 	*x = PatchDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2280,7 @@ func (x *PatchDocumentsRequest) String() string {
 func (*PatchDocumentsRequest) ProtoMessage() {}
 
 func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2293,7 @@ func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PatchDocumentsRequest) GetPatches() []*Patch {
@@ -2215,7 +2334,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2346,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2359,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Patch) GetDocumentId() string {
@@ -2289,7 +2408,7 @@ type PatchDocumentsResponse struct {
 
 func (x *PatchDocumentsResponse) Reset() {
 	*x = PatchDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2420,7 @@ func (x *PatchDocumentsResponse) String() string {
 func (*PatchDocumentsResponse) ProtoMessage() {}
 
 func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2433,7 @@ func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PatchDocumentsResponse) GetToken() string {
@@ -2345,7 +2464,7 @@ type RetractDocumentsRequest struct {
 
 func (x *RetractDocumentsRequest) Reset() {
 	*x = RetractDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2476,7 @@ func (x *RetractDocumentsRequest) String() string {
 func (*RetractDocumentsRequest) ProtoMessage() {}
 
 func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2489,7 @@ func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetractDocumentsRequest) GetRetractions() []*Retraction {
@@ -2418,7 +2537,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2549,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2562,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Retraction) GetDocumentId() string {
@@ -2485,7 +2604,7 @@ type RetractDocumentsResponse struct {
 
 func (x *RetractDocumentsResponse) Reset() {
 	*x = RetractDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2616,7 @@ func (x *RetractDocumentsResponse) String() string {
 func (*RetractDocumentsResponse) ProtoMessage() {}
 
 func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2629,7 @@ func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetractDocumentsResponse) GetToken() string {
@@ -2542,7 +2661,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2673,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2686,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetExpiryRequest) GetDocumentIds() []string {
@@ -2614,7 +2733,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2745,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2758,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetExpiryResponse) GetToken() string {
@@ -2711,7 +2830,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2842,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2855,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SearchRequest) GetUser() string {
@@ -2905,7 +3024,7 @@ type Recency struct {
 
 func (x *Recency) Reset() {
 	*x = Recency{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3036,7 @@ func (x *Recency) String() string {
 func (*Recency) ProtoMessage() {}
 
 func (x *Recency) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3049,7 @@ func (x *Recency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recency.ProtoReflect.Descriptor instead.
 func (*Recency) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recency) GetKey() string {
@@ -2971,7 +3090,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3102,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3115,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Condition) GetEq() *structpb.Value {
@@ -3068,7 +3187,7 @@ type Within struct {
 
 func (x *Within) Reset() {
 	*x = Within{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3199,7 @@ func (x *Within) String() string {
 func (*Within) ProtoMessage() {}
 
 func (x *Within) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3212,7 @@ func (x *Within) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Within.ProtoReflect.Descriptor instead.
 func (*Within) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Within) GetFolders() []string {
@@ -3122,7 +3241,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3253,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3266,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Match) GetStart() uint32 {
@@ -3200,7 +3319,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3331,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3344,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SearchResponse) GetResults() []*Result {
@@ -3341,7 +3460,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3472,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3485,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stage) GetName() string {
@@ -3410,7 +3529,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3541,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3554,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Correction) GetTyped() string {
@@ -3469,7 +3588,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3600,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3613,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Facet) GetKey() string {
@@ -3535,7 +3654,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3666,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3679,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FacetValue) GetValue() string {
@@ -3604,7 +3723,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3735,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3748,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -3735,7 +3854,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3866,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3879,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -3796,7 +3915,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3927,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3940,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -3857,7 +3976,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3988,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +4001,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -3921,7 +4040,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4052,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4065,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -3981,7 +4100,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4112,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4125,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -4046,7 +4165,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4177,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4190,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -4118,7 +4237,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4249,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4262,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -4166,7 +4285,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4297,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4310,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{44}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -4227,7 +4346,7 @@ type Departures_Taken struct {
 
 func (x *Departures_Taken) Reset() {
 	*x = Departures_Taken{}
-	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4358,7 @@ func (x *Departures_Taken) String() string {
 func (*Departures_Taken) ProtoMessage() {}
 
 func (x *Departures_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4399,7 @@ type Departures_Leaver struct {
 
 func (x *Departures_Leaver) Reset() {
 	*x = Departures_Leaver{}
-	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4411,7 @@ func (x *Departures_Leaver) String() string {
 func (*Departures_Leaver) ProtoMessage() {}
 
 func (x *Departures_Leaver) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4453,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[51]
+	mi := &file_picket_v1_picket_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4465,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[51]
+	mi := &file_picket_v1_picket_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4478,7 @@ func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading_Passage.ProtoReflect.Descriptor instead.
 func (*EarlierReading_Passage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *EarlierReading_Passage) GetText() string {
@@ -4511,7 +4630,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\x8b\x04\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xb5\x04\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -4529,7 +4648,16 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"only_moves\x18x \x01(\bR\tonlyMoves\x12$\n" +
 	"\rmoves_settled\x18\xab\x01 \x01(\bR\fmovesSettled\x12#\n" +
 	"\rreports_ended\x18y \x01(\bR\freportsEnded\x12\"\n" +
-	"\fpatched_keys\x18\x82\x01 \x03(\tR\vpatchedKeys\"\xfa\x02\n" +
+	"\fpatched_keys\x18\x82\x01 \x03(\tR\vpatchedKeys\x12(\n" +
+	"\x04date\x18\x96\x01 \x01(\v2\x13.picket.v1.FeedDateR\x04date\"\xa0\x01\n" +
+	"\bFeedDate\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1b\n" +
+	"\texport_at\x18\x02 \x01(\x03R\bexportAt\x12\x1d\n" +
+	"\n" +
+	"repeats_at\x18\x03 \x01(\x03R\trepeatsAt\x12\x12\n" +
+	"\x04rows\x18\x04 \x01(\x06R\x04rows\x12\x18\n" +
+	"\avouched\x18\x05 \x01(\bR\avouched\x12\x1a\n" +
+	"\breplaced\x18\x06 \x01(\bR\breplaced\"\xc7\x03\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +
@@ -4538,7 +4666,9 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"expiryKept\x12\x14\n" +
 	"\x05stale\x18\x04 \x01(\bR\x05stale\x12%\n" +
 	"\x0edoubted_chunks\x18\x05 \x03(\rR\rdoubtedChunks\x12+\n" +
-	"\x11unembedded_chunks\x18\x1e \x03(\rR\x10unembeddedChunks\"\x8d\x01\n" +
+	"\x11unembedded_chunks\x18\x1e \x03(\rR\x10unembeddedChunks\x12$\n" +
+	"\rdated_earlier\x18\x96\x01 \x01(\bR\fdatedEarlier\x12%\n" +
+	"\x0emay_be_earlier\x18\x97\x01 \x01(\bR\fmayBeEarlier\"\x8d\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4827,7 +4957,7 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
@@ -4845,64 +4975,65 @@ var file_picket_v1_picket_proto_goTypes = []any{
 	(*WritePermissionsResponse)(nil), // 13: picket.v1.WritePermissionsResponse
 	(*PutDocumentsRequest)(nil),      // 14: picket.v1.PutDocumentsRequest
 	(*Load)(nil),                     // 15: picket.v1.Load
-	(*LoadOutcome)(nil),              // 16: picket.v1.LoadOutcome
-	(*Document)(nil),                 // 17: picket.v1.Document
-	(*EarlierReading)(nil),           // 18: picket.v1.EarlierReading
-	(*Chunk)(nil),                    // 19: picket.v1.Chunk
-	(*PutDocumentsResponse)(nil),     // 20: picket.v1.PutDocumentsResponse
-	(*PatchDocumentsRequest)(nil),    // 21: picket.v1.PatchDocumentsRequest
-	(*Patch)(nil),                    // 22: picket.v1.Patch
-	(*PatchDocumentsResponse)(nil),   // 23: picket.v1.PatchDocumentsResponse
-	(*RetractDocumentsRequest)(nil),  // 24: picket.v1.RetractDocumentsRequest
-	(*Retraction)(nil),               // 25: picket.v1.Retraction
-	(*RetractDocumentsResponse)(nil), // 26: picket.v1.RetractDocumentsResponse
-	(*SetExpiryRequest)(nil),         // 27: picket.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),        // 28: picket.v1.SetExpiryResponse
-	(*SearchRequest)(nil),            // 29: picket.v1.SearchRequest
-	(*Recency)(nil),                  // 30: picket.v1.Recency
-	(*Condition)(nil),                // 31: picket.v1.Condition
-	(*Within)(nil),                   // 32: picket.v1.Within
-	(*Match)(nil),                    // 33: picket.v1.Match
-	(*SearchResponse)(nil),           // 34: picket.v1.SearchResponse
-	(*Stage)(nil),                    // 35: picket.v1.Stage
-	(*Correction)(nil),               // 36: picket.v1.Correction
-	(*Facet)(nil),                    // 37: picket.v1.Facet
-	(*FacetValue)(nil),               // 38: picket.v1.FacetValue
-	(*Result)(nil),                   // 39: picket.v1.Result
-	(*ContextChunk)(nil),             // 40: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 41: picket.v1.Citation
-	(*CheckRequest)(nil),             // 42: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 43: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 44: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 45: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 46: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 47: picket.v1.DecodeTokenResponse
-	(*Departures_Taken)(nil),         // 48: picket.v1.Departures.Taken
-	(*Departures_Leaver)(nil),        // 49: picket.v1.Departures.Leaver
-	nil,                              // 50: picket.v1.Departures.RulesEntry
-	nil,                              // 51: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 52: picket.v1.Document.MetadataEntry
-	nil,                              // 53: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 54: picket.v1.EarlierReading.Passage
-	nil,                              // 55: picket.v1.Chunk.MetadataEntry
-	nil,                              // 56: picket.v1.Patch.MetadataEntry
-	nil,                              // 57: picket.v1.Patch.MetadataListsEntry
-	nil,                              // 58: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 59: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 60: picket.v1.Result.MetadataEntry
-	nil,                              // 61: picket.v1.Result.MetadataListsEntry
-	nil,                              // 62: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 63: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 64: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 65: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 66: google.protobuf.ListValue
+	(*FeedDate)(nil),                 // 16: picket.v1.FeedDate
+	(*LoadOutcome)(nil),              // 17: picket.v1.LoadOutcome
+	(*Document)(nil),                 // 18: picket.v1.Document
+	(*EarlierReading)(nil),           // 19: picket.v1.EarlierReading
+	(*Chunk)(nil),                    // 20: picket.v1.Chunk
+	(*PutDocumentsResponse)(nil),     // 21: picket.v1.PutDocumentsResponse
+	(*PatchDocumentsRequest)(nil),    // 22: picket.v1.PatchDocumentsRequest
+	(*Patch)(nil),                    // 23: picket.v1.Patch
+	(*PatchDocumentsResponse)(nil),   // 24: picket.v1.PatchDocumentsResponse
+	(*RetractDocumentsRequest)(nil),  // 25: picket.v1.RetractDocumentsRequest
+	(*Retraction)(nil),               // 26: picket.v1.Retraction
+	(*RetractDocumentsResponse)(nil), // 27: picket.v1.RetractDocumentsResponse
+	(*SetExpiryRequest)(nil),         // 28: picket.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),        // 29: picket.v1.SetExpiryResponse
+	(*SearchRequest)(nil),            // 30: picket.v1.SearchRequest
+	(*Recency)(nil),                  // 31: picket.v1.Recency
+	(*Condition)(nil),                // 32: picket.v1.Condition
+	(*Within)(nil),                   // 33: picket.v1.Within
+	(*Match)(nil),                    // 34: picket.v1.Match
+	(*SearchResponse)(nil),           // 35: picket.v1.SearchResponse
+	(*Stage)(nil),                    // 36: picket.v1.Stage
+	(*Correction)(nil),               // 37: picket.v1.Correction
+	(*Facet)(nil),                    // 38: picket.v1.Facet
+	(*FacetValue)(nil),               // 39: picket.v1.FacetValue
+	(*Result)(nil),                   // 40: picket.v1.Result
+	(*ContextChunk)(nil),             // 41: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 42: picket.v1.Citation
+	(*CheckRequest)(nil),             // 43: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 44: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 45: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 46: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 47: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 48: picket.v1.DecodeTokenResponse
+	(*Departures_Taken)(nil),         // 49: picket.v1.Departures.Taken
+	(*Departures_Leaver)(nil),        // 50: picket.v1.Departures.Leaver
+	nil,                              // 51: picket.v1.Departures.RulesEntry
+	nil,                              // 52: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 53: picket.v1.Document.MetadataEntry
+	nil,                              // 54: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 55: picket.v1.EarlierReading.Passage
+	nil,                              // 56: picket.v1.Chunk.MetadataEntry
+	nil,                              // 57: picket.v1.Patch.MetadataEntry
+	nil,                              // 58: picket.v1.Patch.MetadataListsEntry
+	nil,                              // 59: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 60: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 61: picket.v1.Result.MetadataEntry
+	nil,                              // 62: picket.v1.Result.MetadataListsEntry
+	nil,                              // 63: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 64: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 65: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 66: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 67: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
 	5,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
 	4,  // 1: picket.v1.WritePermissionsRequest.departures:type_name -> picket.v1.Departures
-	48, // 2: picket.v1.Departures.taken:type_name -> picket.v1.Departures.Taken
-	50, // 3: picket.v1.Departures.rules:type_name -> picket.v1.Departures.RulesEntry
-	49, // 4: picket.v1.Departures.leavers:type_name -> picket.v1.Departures.Leaver
+	49, // 2: picket.v1.Departures.taken:type_name -> picket.v1.Departures.Taken
+	51, // 3: picket.v1.Departures.rules:type_name -> picket.v1.Departures.RulesEntry
+	50, // 4: picket.v1.Departures.leavers:type_name -> picket.v1.Departures.Leaver
 	11, // 5: picket.v1.PermissionChange.add:type_name -> picket.v1.Relationship
 	11, // 6: picket.v1.PermissionChange.remove:type_name -> picket.v1.Relationship
 	12, // 7: picket.v1.PermissionChange.set_level:type_name -> picket.v1.Level
@@ -4910,86 +5041,87 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	5,  // 9: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
 	1,  // 10: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	10, // 11: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	51, // 12: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
-	64, // 13: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
+	52, // 12: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	65, // 13: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
 	7,  // 14: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	11, // 15: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
-	64, // 16: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
-	64, // 17: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
-	17, // 18: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
+	65, // 16: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
+	65, // 17: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
+	18, // 18: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
 	15, // 19: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
-	2,  // 20: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	52, // 21: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
-	19, // 22: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	64, // 23: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	64, // 24: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	53, // 25: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	18, // 26: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	54, // 27: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	55, // 28: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	16, // 29: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	22, // 30: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
-	56, // 31: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
-	57, // 32: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
-	25, // 33: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	64, // 34: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	58, // 35: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 36: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	59, // 37: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	32, // 38: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	30, // 39: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	65, // 40: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	66, // 41: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	65, // 42: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	65, // 43: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	65, // 44: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	65, // 45: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	31, // 46: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	39, // 47: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 48: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	37, // 49: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	36, // 50: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	35, // 51: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
-	38, // 52: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	60, // 53: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	33, // 54: picket.v1.Result.matches:type_name -> picket.v1.Match
-	33, // 55: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	61, // 56: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	62, // 57: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	40, // 58: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	63, // 59: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	41, // 60: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	17, // 61: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	64, // 62: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	66, // 63: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	66, // 64: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	31, // 65: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	66, // 66: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 67: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	8,  // 68: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	14, // 69: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	21, // 70: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
-	24, // 71: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	27, // 72: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	29, // 73: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	44, // 74: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	42, // 75: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	46, // 76: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	13, // 77: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	9,  // 78: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	20, // 79: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	23, // 80: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
-	26, // 81: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	28, // 82: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	34, // 83: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	45, // 84: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	43, // 85: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	47, // 86: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	77, // [77:87] is the sub-list for method output_type
-	67, // [67:77] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	16, // 20: picket.v1.Load.date:type_name -> picket.v1.FeedDate
+	2,  // 21: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
+	53, // 22: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	20, // 23: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
+	65, // 24: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	65, // 25: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	54, // 26: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	19, // 27: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	55, // 28: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	56, // 29: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	17, // 30: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	23, // 31: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
+	57, // 32: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
+	58, // 33: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
+	26, // 34: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	65, // 35: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	59, // 36: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 37: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	60, // 38: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	33, // 39: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	31, // 40: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	66, // 41: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	67, // 42: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	66, // 43: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	66, // 44: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	66, // 45: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	66, // 46: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	32, // 47: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	40, // 48: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 49: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	38, // 50: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	37, // 51: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	36, // 52: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	39, // 53: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	61, // 54: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	34, // 55: picket.v1.Result.matches:type_name -> picket.v1.Match
+	34, // 56: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	62, // 57: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	63, // 58: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	41, // 59: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	64, // 60: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	42, // 61: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	18, // 62: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	65, // 63: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	67, // 64: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	67, // 65: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	32, // 66: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	67, // 67: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 68: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	8,  // 69: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	14, // 70: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	22, // 71: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
+	25, // 72: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	28, // 73: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	30, // 74: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	45, // 75: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	43, // 76: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	47, // 77: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	13, // 78: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	9,  // 79: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	21, // 80: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	24, // 81: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
+	27, // 82: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	29, // 83: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	35, // 84: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	46, // 85: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	44, // 86: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	48, // 87: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	78, // [78:88] is the sub-list for method output_type
+	68, // [68:78] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -5007,18 +5139,18 @@ func file_picket_v1_picket_proto_init() {
 		(*PermissionChange_CopyRestrictions)(nil),
 	}
 	file_picket_v1_picket_proto_msgTypes[9].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[14].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[19].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[22].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[28].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[31].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[15].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[20].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[23].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[29].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -38,6 +38,9 @@ func SourceOf(req proto.Message) string {
 			return feed
 		}
 	case *picketv1.WithdrawFilesRequest:
+		if req.Date != nil {
+			return cmp.Or(req.Source, keys.DefaultSource)
+		}
 		return keys.FolderSource
 	}
 	return keys.ByHand

@@ -31,6 +31,8 @@ var namesNothing = map[string]string{
 	"DescribeDocumentsRequest": "make_sketches moves page whole_sketches with_traces",
 	"Document": "based_on earlier_reading expected_version expires_at file_identity incomplete metadata " +
 		"metadata_lists moved_at never_expires reinstate source_version title",
+	"FeedDate":                        "at export_at repeats_at replaced rows vouched",
+	"Row":                             "kind source_version",
 	"File":                            "guessed may_return source_version version",
 	"HoldRequest":                     "reason request_id",
 	"Level":                           "at_most level",
@@ -52,7 +54,7 @@ var namesNothing = map[string]string{
 	"SourceHistory":           "expected",
 	"Suspicion":               "chunks folder name reason traces waits",
 	"Transfer":                "high_bits last_version left lost_at outright passages",
-	"WithdrawFilesRequest":    "request_id",
+	"WithdrawFilesRequest":    "preview request_id stale",
 	"WritePermissionsRequest": "allow_unknown authoritative based_on check_effect complete expected_source_note export_id exported keep_pins " +
 		"keep_walls lift request_id source_note",
 }
@@ -82,7 +84,7 @@ var mayTell = map[string]string{
 	"ObjectAccess":             "object parent viewers blocked limits revoked_viewers",
 	"RecordedChange":           "subject action author detail source sources",
 	"Relationship":             "subject relation",
-	"StoredDocument":           "moved_to also_moved_to first_id skipped_by transfers content",
+	"StoredDocument":           "moved_to also_moved_to first_id skipped_by transfers content feeds",
 	"Suspicion":                "giver taker folder name",
 	"WritePermissionsResponse": "still_allowed",
 	// These go by MayKnow, or answer only changed_since.

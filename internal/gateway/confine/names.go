@@ -143,6 +143,12 @@ func objectOf(change *picketv1.PermissionChange) string {
 }
 
 func (n *names) addWithdrawals(req *picketv1.WithdrawFilesRequest) {
+	if req.Date != nil || req.Source != "" {
+		n.sources = append(n.sources, cmp.Or(req.Source, keys.DefaultSource))
+	}
+	for _, row := range req.Rows {
+		n.addDocuments(row.GetDocumentId())
+	}
 	for _, file := range req.Files {
 		n.addDocuments(file.GetDocumentId(), cmp.Or(file.GetMovedTo(), file.GetDocumentId()))
 		n.addDocuments(file.GetAlsoMovedTo()...)

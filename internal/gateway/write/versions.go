@@ -250,5 +250,5 @@ func (svc *Service) writeVersions(ctx context.Context, req writeRequest, cmd *wi
 
 // isBulkRestriction reports whether retractions, expiries or withdrawals are so many that they give way to others.
 func isBulkRestriction(cmd *wire.VersionCommand) bool {
-	return len(cmd.Retracts)+len(cmd.Expire.GetIds())+len(cmd.Withdrawals) >= bulkRestrictions
+	return len(cmd.Retracts)+len(cmd.Expire.GetIds())+len(cmd.Withdrawals)+len(cmd.Rows) >= bulkRestrictions
 }

@@ -65,8 +65,8 @@ type Load struct {
 	Complete bool
 }
 
-// dateOf counts a date in the future as now, so that it doesn't make every later file stale.
-func (l Load) dateOf(file File, now time.Time) time.Time {
+// DateOf counts a date in the future as now, so that it doesn't make every later file stale.
+func (l Load) DateOf(file File, now time.Time) time.Time {
 	switch {
 	case !l.AsOf.IsZero():
 		return l.AsOf
@@ -169,14 +169,14 @@ func (h History) Judge(load Load, now time.Time) []Stale {
 		return stale
 	}
 	for _, file := range load.Files {
-		date := load.dateOf(file, now)
+		date := load.DateOf(file, now)
 		// Of two files with one date, as with --as-of DAY, the one that was loaded first is the earlier.
 		isEarlier := date.Before(h.Partial.Date) || date.Equal(h.Partial.Date) && h.IsCurrent(file)
 		if !isEarlier || slices.Contains(h.Partial.Files, file.Digest) {
 			continue
 		}
 		if !slices.ContainsFunc(stale, func(s Stale) bool { return s.File == file.Name }) {
-			why := fmt.Sprintf("it is dated %s, and one of %s has closed access since", show(date), show(h.Partial.Date))
+			why := fmt.Sprintf("it is dated %s, and one of %s has closed access since", Show(date), Show(h.Partial.Date))
 			stale = append(stale, Stale{File: file.Name, Outdated: true, Why: why})
 		}
 	}
@@ -196,8 +196,8 @@ func (h History) judgeByFullLoads(load Load, now time.Time) (stale []Stale) {
 		if why == "" && file.Damaged {
 			why = h.whyReplaced(file.Digest.damaged(), now)
 		}
-		if date := load.dateOf(file, now); date.Before(h.Newest) {
-			why = fmt.Sprintf("it is dated %s, and its source has loaded one of %s", show(date), show(h.Newest))
+		if date := load.DateOf(file, now); date.Before(h.Newest) {
+			why = fmt.Sprintf("it is dated %s, and its source has loaded one of %s", Show(date), Show(h.Newest))
 		}
 		if why != "" {
 			stale = append(stale, Stale{File: file.Name, Amended: slices.Contains(h.Whole, file.Digest), Why: why})
@@ -228,7 +228,7 @@ func (h History) isOverruledBy(load Load, now time.Time) bool {
 
 func (h History) whyReplaced(digest Digest, now time.Time) string {
 	if replaced := h.Replaced[digest]; isRemembered(replaced, now) {
-		return "the same content was loaded before, and replaced at " + show(time.Unix(replaced, 0))
+		return "the same content was loaded before, and replaced at " + Show(time.Unix(replaced, 0))
 	}
 	if isRemembered(h.Forgotten, now) {
 		return "its source has loaded too many files in 30 days to tell it from a replaced one"
@@ -256,7 +256,7 @@ func (h History) After(load Load, now time.Time) History {
 		next.Newest = load.AsOf
 	}
 	for _, file := range load.Files {
-		if date := load.dateOf(file, now); date.After(next.Newest) {
+		if date := load.DateOf(file, now); date.After(next.Newest) {
 			next.Newest = date
 		}
 	}
@@ -270,7 +270,7 @@ func (h History) After(load Load, now time.Time) History {
 // AfterPartial returns the history once a partial load has begun to close access, and reports whether that has changed it.
 func (h History) AfterPartial(load Load, now time.Time) (next History, changed bool) {
 	for _, file := range load.Files {
-		if date := load.dateOf(file, now); !date.Before(h.Newest) && date.After(h.Partial.Date) {
+		if date := load.DateOf(file, now); !date.Before(h.Newest) && date.After(h.Partial.Date) {
 			h.Partial, changed = Partial{Date: date, Files: load.digests()}, true
 		}
 	}
@@ -352,7 +352,8 @@ func (h *History) remember(now time.Time, earlier ...History) {
 	h.keepOutlines(now, earlier)
 }
 
-func show(t time.Time) string { return t.Local().Format("2006-01-02T15:04:05.999Z07:00") }
+// Show writes a date for a message.
+func Show(t time.Time) string { return t.Local().Format("2006-01-02T15:04:05.999Z07:00") }
 
 // An Error ends a load that has stale files.
 type Error struct {
@@ -383,7 +384,7 @@ func ParseAsOf(text string, now time.Time) (time.Time, error) {
 		switch {
 		case err != nil || date.Unix() <= 0:
 		case date.After(now):
-			return time.Time{}, fmt.Errorf("%s is in the future: it is now %s", text, show(now))
+			return time.Time{}, fmt.Errorf("%s is in the future: it is now %s", text, Show(now))
 		default:
 			return date, nil
 		}

@@ -74,7 +74,7 @@ func (h History) whyCut(file File, load Load, now time.Time) string {
 		}
 		if outline.beginsWith(file.Prefixes, load.LacksEnd) ||
 			file.EndsMidRow && outline.beginsWith(file.Prefixes[:len(file.Prefixes)-1], load.LacksEnd) {
-			return "it seems to be the beginning of a file that was replaced at " + show(time.Unix(replaced, 0))
+			return "it seems to be the beginning of a file that was replaced at " + Show(time.Unix(replaced, 0))
 		}
 	}
 	if load.LacksEnd && isRemembered(h.OutlinesForgotten, now) {

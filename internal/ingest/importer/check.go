@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -33,8 +34,13 @@ type input struct {
 	ids []string
 	// feedItems counts those that come before the text files.
 	feedItems int
-	// bodiless has the source versions of the lines that give no text, by their ids.
-	bodiless map[string]uint64
+	// bodiless has the lines that give no text, by their ids.
+	bodiless map[string]textless
+	// rows is the sum of the lines' hashes, and namesFiles says that some have their text in files.
+	rows       uint64
+	namesFiles bool
+	// takesDates says that the cluster orders a feed's lines by their dates.
+	takesDates bool
 	// movedFrom has the earlier ids of the documents that name some.
 	movedFrom map[string][]string
 	// movedAt has the times of those that give one, as feedmoves.TimeOf reads them.
@@ -121,7 +127,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
-	in.feedItems = len(in.ids) - len(in.tree.Files)
+	in.feedItems, in.rows, in.namesFiles = len(in.ids)-len(in.tree.Files), c.rows.Load(), c.namesFiles.Load()
 	in.movedFrom, in.movedAt, in.textFrom, in.digests = c.movedFrom, c.movedAt, c.textFrom, c.digests
 	kept := in.noteTextless(c.textless)
 	if s.mirrorsFolders = options.Folders; s.mirrorsFolders {
@@ -160,6 +166,7 @@ func (s *session) checkItem(ctx context.Context, in *input, c *census, item sour
 	doc, err := s.decode(ctx, item)
 	if line, ok := errors.AsType[*source.Bodiless](err); ok && ctx.Err() == nil {
 		c.addBodiless(line)
+		c.addRow(item, &picketv1.Document{Id: line.ID, SourceVersion: line.SourceVersion})
 		return nil, c.add(&picketv1.Document{Id: line.ID}, p)
 	}
 	switch {
@@ -170,6 +177,9 @@ func (s *session) checkItem(ctx context.Context, in *input, c *census, item sour
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	in.tree.Note(doc)
+	if !item.IsFile {
+		c.addRow(item, doc)
+	}
 	if item.Doubts != nil {
 		c.addDoubts(item, item.Doubts())
 	}
@@ -220,9 +230,9 @@ func (s *session) noteBodiless(in *input, c *census) (err error) {
 	}
 	slices.SortFunc(c.bodiless, func(a, b *source.Bodiless) int { return cmp.Compare(a.ID, b.ID) })
 	var empty []string
-	in.bodiless = map[string]uint64{}
+	in.bodiless = map[string]textless{}
 	for _, line := range c.bodiless {
-		in.ids[c.places[line.ID].ordinal], in.bodiless[line.ID] = "", line.SourceVersion
+		in.ids[c.places[line.ID].ordinal], in.bodiless[line.ID] = "", textless{c.places[line.ID].at.File, line.SourceVersion}
 		if line.Path != "" {
 			in.skipped = append(in.skipped, line.Path)
 		}
@@ -286,6 +296,9 @@ type census struct {
 	doubts   []string
 	textless map[string]failure
 	bodiless []*source.Bodiless
+	// rows and namesFiles are as in input.
+	rows       atomic.Uint64
+	namesFiles atomic.Bool
 	// movedFrom, movedAt, textFrom and digests are as in input.
 	movedAt   map[string]int64
 	movedFrom map[string][]string

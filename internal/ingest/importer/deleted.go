@@ -118,11 +118,30 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 			return nil, err
 		}
 	}
-	if l.allowUnknown {
-		l.warn("these deleted ids have no document", unknown)
-	} else {
-		l.input.deleted.unknown = unknown
-	}
 	l.warn("these deleted ids have moved, and their documents are still served under the new ids", left)
-	return oldIDs, nil
+	return oldIDs, l.deleteUnknown(ctx, unknown)
+}
+
+// deleteUnknown retracts ids that have no document, if those are allowed, in case their lines are still to come.
+func (l *loader) deleteUnknown(ctx context.Context, ids []string) error {
+	if !l.allowUnknown {
+		l.input.deleted.unknown = ids
+		return nil
+	}
+	l.warn("these deleted ids have no document", ids)
+	if !l.input.takesDates {
+		return nil
+	}
+	for some := range slices.Chunk(ids, batchItems) {
+		var rows []*picketv1.WithdrawFilesRequest_Row
+		for _, id := range some {
+			rows = append(rows, &picketv1.WithdrawFilesRequest_Row{
+				DocumentId: id, Kind: picketv1.WithdrawFilesRequest_Row_KIND_DELETED, SourceVersion: l.input.deleted.byID[id].SourceVersion,
+			})
+		}
+		if err := l.sendRows(ctx, l.input.feeds[0].Name, rows, false, outcomes{}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

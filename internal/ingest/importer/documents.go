@@ -43,6 +43,7 @@ type loader struct {
 
 	moves
 	staleFiles
+	feedDates
 
 	mu     sync.Mutex
 	report Report
@@ -141,12 +142,18 @@ func (l *loader) putByKind(ctx context.Context, entries []entry) (err error) {
 type loadKind struct {
 	files, stale  bool
 	historyDigest string
+	// feed is the name of a line's file.
+	feed string
 }
 
 func (l *loader) kindOf(e entry) loadKind {
 	_, stale := l.stale[e.at.File]
 	isFile := l.isTextFile(e.ordinal)
-	return loadKind{files: isFile, stale: stale, historyDigest: l.historyDigest(e.doc.GetId(), isFile)}
+	kind := loadKind{files: isFile, stale: stale, historyDigest: l.historyDigest(e.doc.GetId(), isFile)}
+	if !isFile {
+		kind.feed = e.at.File
+	}
+	return kind
 }
 
 // isTextFile goes by the text files' coming after all other sources.
@@ -234,6 +241,8 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 	}
 	if kind.files {
 		req.Load.PatchedKeys = l.factKeys
+	} else {
+		req.Load.Date = l.dateOf(kind.feed)
 	}
 	for _, e := range entries {
 		if kind.files {
@@ -284,6 +293,7 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 			continue
 		case kind == picketv1.LoadOutcome_KIND_OUTDATED:
 			l.report.Outdated++
+			l.noteLate(e, outcomes[i])
 			continue
 		case kind == picketv1.LoadOutcome_KIND_RETRACTED, len(held) > 0:
 			l.report.Retracted++

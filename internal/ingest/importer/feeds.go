@@ -16,9 +16,8 @@ import (
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
-// A stale JSON Lines or Parquet file is loaded like any other, but postpones no expiry: that is the only restriction
-// that a source may lift by itself. Its date is all that is needed to tell. If a file has the rows of one that was
-// replaced, its later expiries have been brought forward since, and those stay whatever the file's age.
+// A JSON Lines or Parquet file is stale if it is dated before one that its source has loaded. That decides only about the
+// documents that have no date of their own: see feed_dates.go.
 
 // staleFiles is the part of a loader that concerns stale documents. Both maps are by the file's name.
 type staleFiles struct {
@@ -130,11 +129,11 @@ func (l *loader) staleError() error {
 	if len(l.heldAsStale) == 0 {
 		return nil
 	}
-	err := &age.Error{Outcome: "The documents are loaded, but keep their earlier expiries."}
+	err := &age.Error{Outcome: "Its documents keep their earlier expiries."}
 	for _, name := range slices.Sorted(maps.Keys(l.heldAsStale)) {
 		stale, ok := l.stale[name]
 		if !ok {
-			stale = age.Stale{File: name, Why: "another import of its source began while this one was running"}
+			stale = age.Stale{File: name, Why: "another import of its source began while this one was running, or its rows were loaded before"}
 		}
 		err.Stale = append(err.Stale, stale)
 	}

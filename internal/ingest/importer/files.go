@@ -169,7 +169,7 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 			return err
 		}
 	}
-	in.began = known.GetToken()
+	in.began, in.takesDates = known.GetToken(), known.GetDatesFeeds()
 	if in.tree, err = tree.Open(ctx, withComingRows{catalog{s}, in.rules}, known.GetRoots(), in.texts, options.Tree); err != nil {
 		return err
 	}

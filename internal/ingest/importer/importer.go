@@ -73,7 +73,7 @@ func (p Progress) begin(stage string, total int) func(int) {
 type Report struct {
 	Permissions        int `json:"permissions"`
 	PermissionsChanged int `json:"permissions_changed"`
-	// Each document is counted in one of these. Outdated ones are no newer than what is stored, by source_version or moved_at.
+	// Each document is counted in one of these. Outdated ones are no newer than what is stored, by source_version, moved_at or date.
 	Added     int `json:"added"`
 	Replaced  int `json:"replaced"`
 	Unchanged int `json:"unchanged"`
@@ -83,6 +83,11 @@ type Report struct {
 	Patched int `json:"patched,omitempty"`
 	// Lacking has the sorted ids that are withdrawn, since a full export lacks them or their lines have no text.
 	Lacking []string `json:"lacking,omitempty"`
+	// Anothers has those that stay in service all the same, since another source has them.
+	Anothers []string `json:"kept_for_other_sources,omitempty"`
+	// DatedEarlier has the sorted ids of the lines that are outdated by a file with a later date, and MayBeEarlier of those that may be.
+	DatedEarlier []string `json:"dated_earlier,omitempty"`
+	MayBeEarlier []string `json:"may_be_earlier,omitempty"`
 	// Ended has the sorted ids whose lines were refused, since text has left them.
 	Ended []string `json:"ended_ids,omitempty"`
 	// Deleted counts the documents that lines with "deleted" have taken out of service.
@@ -149,7 +154,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if len(in.textless) > 0 {
 		err = fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
 	}
-	return &l.report, errors.Join(cmp.Or(err, l.staleError()), in.deleted.unknownError(), l.leftOutError(), l.endedError())
+	return &l.report, errors.Join(cmp.Or(err, l.staleError()), l.reportLate(), in.deleted.unknownError(), l.leftOutError(), l.endedError())
 }
 
 // load writes in the one order that shows nothing too early: what closes access,

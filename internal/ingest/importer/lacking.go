@@ -2,21 +2,21 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/ingest/age"
-	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/ingest/roster"
+	"larkmoor.example/picket/internal/schema/feedgate"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A feed's document is withdrawn if its line has no text, or if a full export lacks it. That is no retraction, so it comes back
-// with its line, under the restrictions that it had.
+// with its line, under the restrictions that it had. The importer only names those ids, and the version store decides.
 
 // lastRows is how many of an export's last ids may not all vanish in one night.
 const lastRows = 10
@@ -24,15 +24,32 @@ const lastRows = 10
 // A fullExport says that an import's files have all of their source's documents.
 type fullExport struct{ isDryRun, isComplete bool }
 
+// A textless is an id's line without text. The zero one stands for a line that a full export lacks.
+type textless struct {
+	file          string
+	sourceVersion *uint64
+}
+
+// outcomes says what has become of some textless rows, by their ids.
+type outcomes map[string]feedgate.Outcome
+
+func (o outcomes) those(wanted feedgate.Outcome) (ids []string) {
+	for id, outcome := range o {
+		if outcome == wanted {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // lacking is the documents that an import's feeds no longer give.
 type lacking struct {
-	// withdrawals has those that are in service.
-	withdrawals []*picketv1.WithdrawFilesRequest_File
-	// roster is the source's, if the import is a full export, and isMissing has its ids that the export lacks.
-	roster    [][]string
-	isMissing map[string]bool
-	// isGiver has the ids that the lines move from.
-	isGiver map[string]bool
+	// rows is dropped before anything is loaded. movedRows has the ids that lines move from, which wait for those moves.
+	rows, movedRows map[string]textless
+	// roster is the source's, if the import is a full export, and own counts its ids.
+	roster [][]string
+	own    int
 	// newcomers is the ids that the roster may lack.
 	newcomers []string
 }
@@ -43,91 +60,54 @@ func (l *loader) feedIDs() []string {
 	return slices.DeleteFunc(ids, func(id string) bool { return id == "" || l.foreign[id] })
 }
 
-// findLacking writes nothing. The error that it returns beside its findings is a guard's.
-func (l *loader) findLacking(ctx context.Context) (found *lacking, err error) {
-	found = &lacking{isMissing: map[string]bool{}, isGiver: map[string]bool{}}
-	given := l.feedIDs()
-	ids, own := slices.DeleteFunc(slices.Collect(maps.Keys(l.input.bodiless)), func(id string) bool { return l.isOutside("doc:" + id) }), len(given)
+// findLacking writes nothing.
+func (l *loader) findLacking(ctx context.Context, given []string) (found *lacking, err error) {
+	found = &lacking{rows: map[string]textless{}, movedRows: map[string]textless{}, own: len(given)}
 	if l.export == nil {
 		found.newcomers, err = l.unserved(ctx, given)
 	} else if found.roster, err = l.readRoster(ctx); err == nil {
-		own = found.compare(given)
-		for id := range found.isMissing {
-			ids = append(ids, id)
+		found.compare(given)
+	}
+	for id, line := range l.input.bodiless {
+		if !l.isOutside("doc:" + id) {
+			found.rows[id] = line
 		}
 	}
-	if err != nil {
-		return nil, err
+	for id := range l.input.deleted.byID {
+		delete(found.rows, id)
 	}
 	for _, givers := range l.input.movedFrom {
 		for _, id := range givers {
-			found.isGiver[id] = true
-		}
-	}
-	slices.Sort(ids)
-	ids = slices.DeleteFunc(slices.Compact(ids), func(id string) bool { // moves and deletions see to their own
-		_, isDeleted := l.input.deleted.byID[id]
-		return isDeleted || found.isGiver[id]
-	})
-	stored, err := catalog{l.session}.Describe(ctx, ids, false)
-	if err != nil {
-		return nil, err
-	}
-	isServed, isFinalized, wouldStayOut := map[string]bool{}, false, ""
-	if len(stored) > 0 {
-		if isFinalized, err = l.isFinalized(ctx); err != nil {
-			return nil, err
-		}
-	}
-	for _, doc := range stored {
-		if doc.GetVersion() > 0 && !doc.GetWithdrawn() && doc.GetOrigin() != picketv1.Origin_ORIGIN_FILE {
-			// One that is retracted may be so only until a question is answered.
-			found.withdrawals = append(found.withdrawals, l.withdrawalOf(doc, isFinalized))
-			isServed[doc.GetId()] = !doc.GetRetracted()
-			if !isFinalized && doc.SourceVersion != nil {
-				wouldStayOut = doc.GetId()
+			if row, isLacking := found.rows[id]; isLacking {
+				found.movedRows[id] = row
+				delete(found.rows, id)
 			}
 		}
 	}
-	for _, id := range ids {
-		if isServed[id] {
-			l.report.Lacking = append(l.report.Lacking, id)
-		}
-	}
-	if wouldStayOut != "" {
-		return found, fmt.Errorf("%q has a source_version, and would not come back with its row; run picket upgrade finalize first", wouldStayOut)
-	}
-	return found, l.guardRemovals(ctx, found, own, len(given))
+	return found, err
 }
 
-// withdrawalOf lets the same row come back, but none from before a line that has taken its text out.
-func (l *loader) withdrawalOf(doc *picketv1.StoredDocument, isFinalized bool) *picketv1.WithdrawFilesRequest_File {
-	file := &picketv1.WithdrawFilesRequest_File{DocumentId: doc.GetId(), Version: doc.GetVersion(), MayReturn: isFinalized}
-	if emptied := l.input.bodiless[doc.GetId()]; emptied > doc.GetSourceVersion() {
-		file.SourceVersion = new(emptied - 1)
-	}
-	return file
-}
-
-// compare fills in isMissing and newcomers, and returns how many ids the roster has.
-func (f *lacking) compare(given []string) int {
+// compare finds the roster's ids that the export lacks, and the other way round.
+func (f *lacking) compare(given []string) {
+	isMissing := map[string]bool{}
 	for _, page := range f.roster {
 		for _, id := range page {
-			f.isMissing[id] = true
+			isMissing[id] = true
 		}
 	}
-	own := len(f.isMissing)
+	f.own = len(isMissing)
 	for _, id := range given {
-		if !f.isMissing[id] {
+		if !isMissing[id] {
 			f.newcomers = append(f.newcomers, id)
 		}
-		delete(f.isMissing, id)
+		delete(isMissing, id)
 	}
-	return own
+	for id := range isMissing {
+		f.rows[id] = textless{}
+	}
 }
 
-// unserved returns the ids that a named source's import is about to put in service. Any other is on a roster already, or is
-// from before there were any.
+// unserved returns the ids that a named source's import is about to make that source's. Any other is on its roster already.
 func (l *loader) unserved(ctx context.Context, ids []string) ([]string, error) {
 	if len(ids) == 0 || l.sourceName() == keys.DefaultSource {
 		return nil, nil
@@ -135,17 +115,70 @@ func (l *loader) unserved(ctx context.Context, ids []string) ([]string, error) {
 	if isFinalized, err := l.isFinalized(ctx); !isFinalized { // an earlier gateway denies a confined key its roster
 		return nil, err
 	}
-	stored, err := catalog{l.session}.Describe(ctx, ids, false)
+	stored, err := catalog{l.session}.Describe(ctx, slices.Clone(ids), false)
 	isKnown := map[string]bool{}
 	for _, doc := range stored {
-		isKnown[doc.GetId()] = doc.GetVersion() > 0 && !doc.GetPlaceholder() && !doc.GetWithdrawn() ||
+		isOwn := !l.input.takesDates || slices.Contains(doc.GetFeeds(), l.sourceName())
+		isKnown[doc.GetId()] = doc.GetVersion() > 0 && !doc.GetWithdrawn() && isOwn ||
 			feedmoves.StandingIn(doc).HasEnded() && l.input.movedAt[doc.GetId()] == 0
 	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return isKnown[id] }), err
 }
 
+// drop tells the version store of some rows, file by file. A full export tells it its date even if there are none.
+func (l *loader) drop(ctx context.Context, rows map[string]textless, isPreview bool) (outcomes, error) {
+	if !l.input.takesDates {
+		return l.dropUndated(ctx, rows, isPreview)
+	}
+	found, byFile := outcomes{}, map[string][]*picketv1.WithdrawFilesRequest_Row{}
+	for _, id := range slices.Sorted(maps.Keys(rows)) {
+		row := &picketv1.WithdrawFilesRequest_Row{DocumentId: id, Kind: picketv1.WithdrawFilesRequest_Row_KIND_EMPTIED, SourceVersion: rows[id].sourceVersion}
+		if rows[id].file == "" {
+			row.Kind = picketv1.WithdrawFilesRequest_Row_KIND_LACKED
+		}
+		byFile[rows[id].file] = append(byFile[rows[id].file], row)
+	}
+	if len(rows) == 0 && l.export != nil {
+		return found, l.sendRows(ctx, "", nil, isPreview, found)
+	}
+	for _, file := range slices.Sorted(maps.Keys(byFile)) {
+		for some := range slices.Chunk(byFile[file], batchItems) {
+			if err := l.sendRows(ctx, file, some, isPreview, found); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return found, nil
+}
+
+func (l *loader) sendRows(ctx context.Context, file string, rows []*picketv1.WithdrawFilesRequest_Row, isPreview bool, into outcomes) error {
+	_, isStale := l.stale[file]
+	resp, err := patiently(ctx, l.cluster.WithdrawFiles, &picketv1.WithdrawFilesRequest{
+		Rows: rows, Source: l.sourceName(), Date: l.dateOf(file), Stale: isStale, Preview: isPreview, RequestId: rand.Text(),
+	})
+	if !isPreview {
+		l.noteWrite(err)
+	}
+	if l.export != nil && resp.GetExportedAt() > l.exportAt {
+		l.laterExportAt = resp.GetExportedAt()
+	}
+	for i, outcome := range resp.GetOutcomes() {
+		into[rows[i].GetDocumentId()] = outcome
+	}
+	return err
+}
+
+// reportDropped takes the outcomes of an import's rows.
+func (l *loader) reportDropped(dropped outcomes) {
+	l.report.Lacking, l.report.Anothers = dropped.those(feedgate.Withdrawn), dropped.those(feedgate.Anothers)
+	l.warn("still served, though their rows are gone or have no text, since another source has them", l.report.Anothers)
+	outdated := dropped.those(feedgate.Outdated)
+	l.report.Outdated += len(outdated)
+	l.warn("not withdrawn, since their source has given them since, by a higher source_version or a later date", outdated)
+}
+
 // guardRemovals refuses what looks like an export that was cut short, or a disk that isn't mounted.
-func (l *loader) guardRemovals(ctx context.Context, found *lacking, own, given int) error {
+func (l *loader) guardRemovals(ctx context.Context, own, given int) error {
 	removals, most := len(l.report.Lacking), removalCap(own, l.maxRemovals)
 	switch {
 	case l.export != nil && given == 0 && l.maxRemovals == nil:
@@ -156,22 +189,10 @@ func (l *loader) guardRemovals(ctx context.Context, found *lacking, own, given i
 	case l.export == nil || l.export.isComplete || l.maxRemovals != nil || removals < lastRows:
 		return nil
 	}
-	end, _, err := l.readRosterPage(ctx, rosterEnd)
+	end, _, err := l.readRosterPage(ctx, roster.End)
 	if len(end) == lastRows && !slices.ContainsFunc(end, func(id string) bool { return !slices.Contains(l.report.Lacking, id) }) {
 		return fmt.Errorf("the export seems to be cut short: it lacks all of the last %d documents that it had, through %q; "+
 			"if it is whole, pass --complete", lastRows, end[lastRows-1])
-	}
-	return err
-}
-
-// staleExport returns an error if the source has loaded later files. Those may have dropped rows that these would bring back.
-func (l *loader) staleExport(ctx context.Context) error {
-	if l.export == nil {
-		return nil
-	}
-	history, _, err := l.fetchHistory(ctx, l.sourceName())
-	if stale := history.Judge(l.feedLoad(l.input.feeds), time.Now()); len(stale) > 0 && err == nil {
-		return &age.Error{Stale: stale, Outcome: "No document is loaded. Only its withdrawals, deletions and earlier expiries count."}
 	}
 	return err
 }
@@ -182,57 +203,69 @@ func (l *loader) loadFeeds(ctx context.Context) error {
 	if len(l.input.feeds) == 0 {
 		return l.load(ctx)
 	}
-	found, refusal := l.findLacking(ctx)
-	if found == nil {
-		return refusal
+	if err := l.dateLines(ctx); err != nil {
+		return err
 	}
-	stale := l.staleExport(ctx)
+	given := l.feedIDs()
+	found, err := l.findLacking(ctx, given)
+	if err != nil {
+		return err
+	}
+	dropped, err := l.drop(ctx, found.rows, true)
+	if err != nil {
+		return err
+	}
+	l.report.Lacking = dropped.those(feedgate.Withdrawn)
+	refusal, stale := l.guardRemovals(ctx, found.own, len(given)), l.undatedStaleError()
 	if l.export != nil && l.export.isDryRun || refusal != nil {
-		return errors.Join(refusal, stale)
-	} else if stale != nil && !onlyRestricted(stale) {
-		return stale
+		l.reportDropped(dropped)
+		return errors.Join(refusal, stale, l.reportLate())
 	}
-	if err := l.withdraw(ctx, &tree.Plan{Withdrawals: found.withdrawals}); err != nil {
+	if err := l.noteExport(ctx); err != nil {
+		return err
+	}
+	if dropped, err = l.drop(ctx, found.rows, false); err != nil {
 		return err
 	}
 	if stale != nil {
-		l.plannedMoves = &tree.Plan{}
-		_, err := l.retractDeleted(ctx)
-		return errors.Join(err, l.shortenExpiries(ctx), stale)
+		return errors.Join(l.closeOnlyDocuments(ctx), stale)
 	}
 	if err := l.enrol(ctx, found.newcomers); err != nil {
 		return err
 	}
-	if err := l.load(ctx); err != nil || l.export == nil {
+	if err := l.load(ctx); err != nil {
 		return err
 	}
-	return l.settleRoster(ctx, found)
+	if l.export != nil {
+		err = l.settleExport(ctx, found, dropped)
+	}
+	l.reportDropped(dropped)
+	return err
 }
 
-// settleRoster strikes off the missing ids that are out of service by now. It also enrols again any that a run beside this
-// one has struck off before this one put them.
-func (l *loader) settleRoster(ctx context.Context, found *lacking) (err error) {
-	given, now := l.feedIDs(), &lacking{isMissing: map[string]bool{}}
-	if now.roster, err = l.readRoster(ctx); err != nil {
-		return err
+// settleExport ends a sync that has loaded its lines. It adds to the outcomes.
+func (l *loader) settleExport(ctx context.Context, found *lacking, dropped outcomes) error {
+	rows := maps.Clone(found.movedRows) // one whose move was a repeat has not ended
+	if !l.takesMoves {
+		clear(rows)
 	}
-	now.compare(given)
-	stored, err := catalog{l.session}.Describe(ctx, slices.Sorted(maps.Keys(found.isMissing)), false)
-	if err != nil {
-		return err
-	}
-	late := &tree.Plan{}
-	for _, doc := range stored {
-		isOut := doc.GetWithdrawn() || doc.GetRetracted() || doc.GetOrigin() == picketv1.Origin_ORIGIN_FILE
-		if !isOut && found.isGiver[doc.GetId()] && l.takesMoves { // its move was a repeat, and so has not ended it
-			late.Withdrawals, l.report.Lacking = append(late.Withdrawals, l.withdrawalOf(doc, true)), append(l.report.Lacking, doc.GetId())
-			isOut = true
+	if l.repeatsAt != 0 && len(l.report.MayBeEarlier) == 0 { // it has brought no old text, so it is as good as a new one
+		l.repeatsAt = 0
+		maps.Copy(rows, found.rows)
+		if err := l.noteExport(ctx); err != nil {
+			return err
 		}
-		found.isMissing[doc.GetId()] = isOut
 	}
-	if err := l.withdraw(ctx, late); err != nil {
+	late, err := l.drop(ctx, rows, false)
+	if err != nil || l.laterExportAt != 0 {
 		return err
 	}
-	return errors.Join(l.enrol(ctx, now.newcomers), l.strikeOff(ctx, now.roster, found.isMissing),
-		l.changeRosterPage(ctx, rosterEnd, func([]string) []string { return given[max(0, len(given)-lastRows):] }))
+	for id, outcome := range late {
+		if _, isKnown := dropped[id]; !isKnown {
+			dropped[id] = outcome
+		}
+	}
+	given := l.feedIDs()
+	return errors.Join(l.strikeOff(ctx, found.roster, dropped.those(feedgate.Settled)),
+		l.changeRosterPage(ctx, roster.End, func([]string) []string { return given[max(0, len(given)-lastRows):] }))
 }

@@ -4,41 +4,36 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strconv"
 
-	"github.com/klauspost/compress/snappy"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/roster"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
-// No record says which feed a document came from. So each source has a roster of its ids, in numbered pages beside its history.
-// An id enters before its document is put, and leaves after that is withdrawn, so an interrupted run loses sight of none.
+// Records can't be listed by their feeds. So each source has a roster of its ids, in numbered pages beside its history.
+// An id enters before its document is put, and leaves with the sync after the one that has dropped it. So neither an
+// interrupted run nor one beside another loses sight of any.
 
-const (
-	// rosterPage is the size of the ids at which a page takes no more.
-	rosterPage = 128 << 10
-	// rosterEnd is the page with the last ids of the last export.
-	rosterEnd = "end"
-)
+// rosterPage is the size of the ids at which a page takes no more.
+const rosterPage = 128 << 10
 
 // readRosterPage returns no bytes for a page that has never been written.
 func (s *session) readRosterPage(ctx context.Context, page string) (ids []string, stored []byte, err error) {
 	name := keys.RosterPage(s.sourceName(), page)
 	resp, err := patiently(ctx, s.cluster.ListRoots, &picketv1.ListRootsRequest{Source: name})
-	if stored = resp.GetHistory(); len(stored) == 0 {
+	if err != nil {
 		return nil, nil, err
 	}
-	packed, ok := bytes.CutPrefix(stored, []byte(keys.RosterFormat))
-	if body, err := snappy.Decode(nil, packed); !ok || err != nil || json.Unmarshal(body, &ids) != nil {
-		return nil, nil, fmt.Errorf("the source %q is in a format that this release doesn't know", name)
+	if ids, err = roster.Decode(resp.GetHistory()); err != nil {
+		return nil, nil, fmt.Errorf("the source %q: %w", name, err)
 	}
-	return ids, stored, nil
+	return ids, resp.GetHistory(), nil
 }
 
 // changeRosterPage calls change again if another load has written the page meanwhile.
@@ -56,9 +51,8 @@ func (s *session) changeRosterPage(ctx context.Context, page string, change func
 		if slices.Equal(next, ids) {
 			return nil
 		}
-		body, _ := json.Marshal(next) // strings always encode
 		_, err = patiently(ctx, s.cluster.SaveRoots, &picketv1.SaveRootsRequest{RequestId: rand.Text(), History: &picketv1.SourceHistory{
-			Source: keys.RosterPage(s.sourceName(), page), History: append([]byte(keys.RosterFormat), snappy.Encode(nil, body)...), Expected: stored,
+			Source: keys.RosterPage(s.sourceName(), page), History: roster.Encode(next), Expected: stored,
 		}})
 		if s.noteWrite(err); !isConflict(err) {
 			return err
@@ -108,14 +102,31 @@ func (s *session) enrol(ctx context.Context, ids []string) (err error) {
 	return err
 }
 
-// strikeOff takes ids out of the pages that had them when those were read.
-func (s *session) strikeOff(ctx context.Context, pages [][]string, isGone map[string]bool) error {
-	hasGone := func(id string) bool { return isGone[id] }
+// strikeOff takes each id out once, from a page that had it when that was read. So an import that has enrolled the id
+// again keeps its entry.
+func (s *session) strikeOff(ctx context.Context, pages [][]string, gone []string) error {
+	isDue := map[string]bool{}
+	for _, id := range gone {
+		isDue[id] = true
+	}
 	for page, ids := range pages {
-		if !slices.ContainsFunc(ids, hasGone) {
+		isHere := map[string]bool{}
+		for _, id := range ids {
+			if isDue[id] {
+				isHere[id], isDue[id] = true, false
+			}
+		}
+		if len(isHere) == 0 {
 			continue
 		}
-		if err := s.changeRosterPage(ctx, strconv.Itoa(page), func(ids []string) []string { return slices.DeleteFunc(ids, hasGone) }); err != nil {
+		err := s.changeRosterPage(ctx, strconv.Itoa(page), func(ids []string) []string {
+			isLeft := maps.Clone(isHere)
+			return slices.DeleteFunc(ids, func(id string) bool {
+				defer delete(isLeft, id)
+				return isLeft[id]
+			})
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -91,14 +91,16 @@ func TestTheGuardsOfASyncOfDocuments(t *testing.T) {
 	t.Log("an old export brings no row back")
 	s.writeText("old.jsonl", strings.Join(rowsOf(1, 300), "\n"))
 	require.NoError(t, os.Chtimes(s.path("old.jsonl"), time.Time{}, time.Now().Add(-time.Hour)))
-	_, err = importer.Sync(t.Context(), s, []string{s.path("old.jsonl")}, importer.SyncOptions{Source: "claims"})
-	require.ErrorContains(t, err, "No document is loaded")
-	require.Len(t, s.live(), 289)
+	old, err := importer.Sync(t.Context(), s, []string{s.path("old.jsonl")}, importer.SyncOptions{Source: "claims"})
+	require.NoError(t, err)
+	require.ErrorContains(t, old.Refusal, "No document is loaded")
+	require.Len(t, s.live(), 290)
+	require.Contains(t, s.live(), "c0", "the later export has it")
 
 	s.writeText("rules.csv", "object,relation,subject\ndoc:c1,blocked,user:ana\n")
 	_, err = importer.Sync(t.Context(), s, []string{s.path("old.jsonl"), s.path("rules.csv")}, importer.SyncOptions{Source: "claims"})
 	require.ErrorContains(t, err, "sync the permissions first")
-	_, err = s.pipe(importer.SyncOptions{MaxRemovals: new(289)})
+	_, err = s.pipe(importer.SyncOptions{MaxRemovals: new(290)})
 	require.NoError(t, err)
 	s.serves()
 }
@@ -142,6 +144,7 @@ func TestASyncFollowsItsTableThroughKills(t *testing.T) {
 				return err
 			}
 			for step := range 30 {
+				table["always"] = numberedRow("always", step, prose("always")) // or a row's return would repeat an export
 				i := random.IntN(len(ids))
 				switch id, act := ids[i], random.IntN(8); {
 				case table[id] == "":
@@ -213,26 +216,39 @@ func numberedRow(id string, version int, text string) string {
 }
 
 func TestARowComesBackWithItsSourceVersionAndNoEarlierOne(t *testing.T) {
+	for _, protocol := range []uint32{wire.RulesProtocol, wire.MendsProtocol} {
+		t.Run(fmt.Sprint(protocol), func(t *testing.T) { comeBackWithSourceVersion(t, protocol) })
+	}
+}
+
+func comeBackWithSourceVersion(t *testing.T, protocol uint32) {
 	s := newSiteOver(t, loadingtest.NewAt(t, wire.RulesProtocol-1))
-	a, b := rowOf("a"), numberedRow("b", 5, prose("b"))
-	s.mustPipe(a, b)
-	_, err := s.pipe(importer.SyncOptions{}, a)
+	b, nights := numberedRow("b", 5, prose("b")), 0
+	a := func() string { // no export repeats another
+		nights++
+		return numberedRow("a", nights, prose("a"))
+	}
+	s.mustPipe(a(), b)
+	_, err := s.pipe(importer.SyncOptions{}, a())
 	require.ErrorContains(t, err, "picket upgrade finalize")
-	s.finalize()
-	for _, lacking := range [][]string{{a}, {a, numberedRow("b", 5, "")}, {a, numberedRow("b", 0, "")}} {
+	if s.finalize(); protocol > wire.RulesProtocol {
+		s.Raise(protocol)
+	}
+	for _, lacking := range [][]string{nil, {numberedRow("b", 5, "")}, {`{"id": "b", "text": ""}`}} {
+		lacking = append(lacking, a())
 		s.mustPipe(lacking...)
 		s.mustPipe(lacking...)
-		s.mustPipe(a, numberedRow("b", 4, prose("earlier")))
+		s.mustPipe(a(), numberedRow("b", 4, prose("earlier")))
 		s.serves("a a")
-		s.mustPipe(a, b)
+		s.mustPipe(a(), b)
 		s.serves("a a", "b b")
 	}
 
 	t.Log("text that a later version of the row has taken out stays out")
-	s.mustPipe(a, numberedRow("b", 7, ""))
-	s.mustPipe(a, b)
+	s.mustPipe(a(), numberedRow("b", 7, ""))
+	s.mustPipe(a(), b)
 	s.serves("a a")
-	s.mustPipe(a, numberedRow("b", 7, prose("later")))
+	s.mustPipe(a(), numberedRow("b", 7, prose("later")))
 	s.serves("a a", "b later")
 }
 
@@ -241,10 +257,11 @@ func TestARowComesBackToAnIDThatAnotherHasLeft(t *testing.T) {
 	moved := fmt.Sprintf(`{"id": "new", "moved_from": ["old"], "moved_at": "2026-01-01T00:00:00Z", "text": %q}`, prose("first"))
 	newcomer := fmt.Sprintf(`{"id": "old", "moved_from": ["old"], "moved_at": "2026-02-01T00:00:00Z", "text": %q}`, prose("second"))
 	s.mustPipe(fmt.Sprintf(`{"id": "old", "text": %q}`, prose("first")))
-	for range 2 {
-		s.mustPipe(moved)
-		s.serves("new first")
-		s.mustPipe(moved, newcomer)
-		s.serves("new first", "old second")
+	for night := range 2 {
+		other := numberedRow("other", night, prose("other")) // no export repeats another
+		s.mustPipe(moved, other)
+		s.serves("new first", "other other")
+		s.mustPipe(moved, other, newcomer)
+		s.serves("new first", "other other", "old second")
 	}
 }

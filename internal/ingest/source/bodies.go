@@ -20,9 +20,8 @@ import (
 
 // A Bodiless is the error of a sound line whose text is empty, or whose file gives none.
 type Bodiless struct {
-	ID string
-	// SourceVersion is 0 if the line has none.
-	SourceVersion uint64
+	ID            string
+	SourceVersion *uint64
 	// Path is the line's file, if it has one. Cause is nil if the text or the file is merely empty.
 	Path  string
 	Cause error
@@ -40,6 +39,7 @@ type body struct{ text, file string }
 
 func lineItem(at textfile.Position, line []byte, options Options) Item {
 	var doubts []string
+	var reference []byte
 	decode := func() (*picketv1.Document, error) {
 		if doc, ok := decodePlain(line); ok {
 			return doc, nil
@@ -47,6 +47,9 @@ func lineItem(at textfile.Position, line []byte, options Options) Item {
 		rest, b, err := cutBody(line)
 		if err != nil {
 			return nil, err
+		}
+		if b != nil && b.file != "" {
+			reference = line
 		}
 		doc, err := decodeLine(rest, options.Zone)
 		if err == nil && b != nil {
@@ -58,7 +61,7 @@ func lineItem(at textfile.Position, line []byte, options Options) Item {
 	if bytes.Contains(line, []byte(`"file"`)) {
 		size = max(size, leastRichSize)
 	}
-	return Item{At: at, Size: size, Decode: decode, Doubts: func() []string { return doubts }}
+	return Item{At: at, Size: size, Decode: decode, Doubts: func() []string { return doubts }, Reference: func() []byte { return reference }}
 }
 
 // cutBody returns a line without its text or file, and those if it has either. It leaves malformed JSON to decodeLine.
@@ -125,7 +128,7 @@ func (b *body) fill(doc *picketv1.Document, at textfile.Position, options Option
 		}
 		return doubts, nil
 	}
-	bodiless := &Bodiless{doc.Id, doc.GetSourceVersion(), cmp.Or(path, b.file), err}
+	bodiless := &Bodiless{doc.Id, doc.SourceVersion, cmp.Or(path, b.file), err}
 	if len(doc.MovedFrom) > 0 { // to pass over the line would leave the old id in service, and lose its restrictions
 		return nil, errors.New(bodiless.Error() + ", and a line with moved_from needs some")
 	}

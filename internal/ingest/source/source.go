@@ -42,6 +42,8 @@ type Item struct {
 	Decode func() (*picketv1.Document, error)
 	// Doubts, if it is set, says after Decode where the document may differ from what the file's readers see.
 	Doubts func() []string
+	// Reference, if it is set, returns after Decode the line of a document whose text is in a file, and otherwise nil.
+	Reference func() []byte
 	// IsFile says that it is a whole file, whose id is its path.
 	IsFile bool
 }

@@ -20,6 +20,7 @@ var fingerprintFields = func() map[protowire.Number]bool {
 		fields.ByName("wording").Number():          true,
 		fields.ByName("retracted_titles").Number(): true,
 		fields.ByName("doubted_titles").Number():   true,
+		fields.ByName("feeds").Number():            true,
 	}
 }()
 

@@ -1,6 +1,9 @@
 package keys
 
-import "strings"
+import (
+	"encoding/binary"
+	"strings"
+)
 
 // ConfirmedKey holds, as a uvarint, the version store's last revision that confirmed a document and made no version of it.
 var ConfirmedKey = Control.Key("confirmed")
@@ -34,6 +37,20 @@ func SourceOfRoster(name string) string {
 		return source
 	}
 	return name
+}
+
+// ExportedAtPrefix begins the key of the date of each source's latest full export of documents.
+var ExportedAtPrefix = Sources.Key("exported/")
+
+// ExportedAtValue encodes such a date, in microseconds since 1970. A later one sorts later.
+func ExportedAtValue(at int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(at)) }
+
+// ParseExportedAt undoes ExportedAtValue, and returns 0 for an absent key.
+func ParseExportedAt(value []byte) int64 {
+	if len(value) != 8 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(value))
 }
 
 // The register of files without text is stored in numbered pages, beside the sources' histories. A page is a JSON object by id.

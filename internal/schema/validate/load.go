@@ -32,7 +32,10 @@ func checkLoad(load *picketv1.Load) error {
 	if keys := len(load.GetPatchedKeys()); keys > mostPatchedKeys || keys > 0 && !load.GetFiles() {
 		return fmt.Errorf("load.patched_keys needs files, and may have %d", mostPatchedKeys)
 	}
-	return cmp.Or(checkKnown(load), checkText("load.source", load.GetSource(), MaxID))
+	if load.GetDate() != nil && load.GetFiles() {
+		return errors.New("load.date doesn't go with files")
+	}
+	return cmp.Or(checkKnown(load), checkFeedDate(load.GetDate()), checkText("load.source", load.GetSource(), MaxID))
 }
 
 func checkEarlierReading(doc *picketv1.Document) error {
@@ -153,6 +156,9 @@ func DescribeAccess(req *picketv1.DescribeAccessRequest) error {
 
 // WithdrawFiles checks a request.
 func WithdrawFiles(req *picketv1.WithdrawFilesRequest) error {
+	if req.GetDate() != nil || len(req.GetRows()) > 0 || req.GetPreview() {
+		return invalid(checkWrite(req, req.GetRequestId()), checkRows(req))
+	}
 	check := func(file *picketv1.WithdrawFilesRequest_File) error {
 		if file.GetVersion() == 0 {
 			return fmt.Errorf("document %s needs a version", quote(file.GetDocumentId()))

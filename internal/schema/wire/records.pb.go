@@ -74,6 +74,114 @@ func (Version_Origin) EnumDescriptor() ([]byte, []int) {
 	return file_picket_wire_records_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type FeedWord_State int32
+
+const (
+	// It has the stored version.
+	FeedWord_STATE_HAS FeedWord_State = 0
+	// It has a version that another has taken the place of.
+	FeedWord_STATE_REPLACED FeedWord_State = 1
+	// Its line has no text.
+	FeedWord_STATE_EMPTIED FeedWord_State = 2
+	// Its full export lacks the id.
+	FeedWord_STATE_LACKS FeedWord_State = 3
+)
+
+// Enum value maps for FeedWord_State.
+var (
+	FeedWord_State_name = map[int32]string{
+		0: "STATE_HAS",
+		1: "STATE_REPLACED",
+		2: "STATE_EMPTIED",
+		3: "STATE_LACKS",
+	}
+	FeedWord_State_value = map[string]int32{
+		"STATE_HAS":      0,
+		"STATE_REPLACED": 1,
+		"STATE_EMPTIED":  2,
+		"STATE_LACKS":    3,
+	}
+)
+
+func (x FeedWord_State) Enum() *FeedWord_State {
+	p := new(FeedWord_State)
+	*p = x
+	return p
+}
+
+func (x FeedWord_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedWord_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_picket_wire_records_proto_enumTypes[1].Descriptor()
+}
+
+func (FeedWord_State) Type() protoreflect.EnumType {
+	return &file_picket_wire_records_proto_enumTypes[1]
+}
+
+func (x FeedWord_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedWord_State.Descriptor instead.
+func (FeedWord_State) EnumDescriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{1, 0}
+}
+
+type FeedRow_Kind int32
+
+const (
+	FeedRow_KIND_UNSPECIFIED FeedRow_Kind = 0
+	FeedRow_KIND_LACKED      FeedRow_Kind = 1
+	FeedRow_KIND_EMPTIED     FeedRow_Kind = 2
+	FeedRow_KIND_DELETED     FeedRow_Kind = 3
+)
+
+// Enum value maps for FeedRow_Kind.
+var (
+	FeedRow_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_LACKED",
+		2: "KIND_EMPTIED",
+		3: "KIND_DELETED",
+	}
+	FeedRow_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_LACKED":      1,
+		"KIND_EMPTIED":     2,
+		"KIND_DELETED":     3,
+	}
+)
+
+func (x FeedRow_Kind) Enum() *FeedRow_Kind {
+	p := new(FeedRow_Kind)
+	*p = x
+	return p
+}
+
+func (x FeedRow_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedRow_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_picket_wire_records_proto_enumTypes[2].Descriptor()
+}
+
+func (FeedRow_Kind) Type() protoreflect.EnumType {
+	return &file_picket_wire_records_proto_enumTypes[2]
+}
+
+func (x FeedRow_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedRow_Kind.Descriptor instead.
+func (FeedRow_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type MoveRecord_Kind int32
 
 const (
@@ -125,11 +233,11 @@ func (x MoveRecord_Kind) String() string {
 }
 
 func (MoveRecord_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_picket_wire_records_proto_enumTypes[1].Descriptor()
+	return file_picket_wire_records_proto_enumTypes[3].Descriptor()
 }
 
 func (MoveRecord_Kind) Type() protoreflect.EnumType {
-	return &file_picket_wire_records_proto_enumTypes[1]
+	return &file_picket_wire_records_proto_enumTypes[3]
 }
 
 func (x MoveRecord_Kind) Number() protoreflect.EnumNumber {
@@ -138,7 +246,7 @@ func (x MoveRecord_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Kind.Descriptor instead.
 func (MoveRecord_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{20, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // The latest version of one document.
@@ -251,7 +359,9 @@ type Version struct {
 	// The id has had no document. A move has left it, or has brought it restrictions. The record is withdrawn.
 	Placeholder bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
 	// What line_at was when a line of the id last named an expiry, or none.
-	ExpiryLineAt  int64 `protobuf:"varint,124,opt,name=expiry_line_at,json=expiryLineAt,proto3" json:"expiry_line_at,omitempty"`
+	ExpiryLineAt int64 `protobuf:"varint,124,opt,name=expiry_line_at,json=expiryLineAt,proto3" json:"expiry_line_at,omitempty"`
+	// From protocol 9: the last word of each feed that has had the id. Only the store changes these.
+	Feeds         []*FeedWord `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +809,264 @@ func (x *Version) GetExpiryLineAt() int64 {
 	return 0
 }
 
+func (x *Version) GetFeeds() []*FeedWord {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+// What a source has last said of an id. See package feedgate.
+type FeedWord struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	State  FeedWord_State         `protobuf:"varint,2,opt,name=state,proto3,enum=picket.wire.FeedWord_State" json:"state,omitempty"`
+	// The date of the file, in microseconds since 1970.
+	At int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	// The hash of the rows of the load that last brought text.
+	Rows uint64 `protobuf:"fixed64,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The export may have been an old one, so at is the earliest date that it can have.
+	Tentative     bool `protobuf:"varint,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedWord) Reset() {
+	*x = FeedWord{}
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedWord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedWord) ProtoMessage() {}
+
+func (x *FeedWord) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedWord.ProtoReflect.Descriptor instead.
+func (*FeedWord) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FeedWord) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *FeedWord) GetState() FeedWord_State {
+	if x != nil {
+		return x.State
+	}
+	return FeedWord_STATE_HAS
+}
+
+func (x *FeedWord) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FeedWord) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *FeedWord) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
+}
+
+// The load that a command is part of. Its fields are as in picket.v1.Load and FeedDate.
+type FeedLoad struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Source    string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	At        int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	ExportAt  int64                  `protobuf:"varint,3,opt,name=export_at,json=exportAt,proto3" json:"export_at,omitempty"`
+	RepeatsAt int64                  `protobuf:"varint,4,opt,name=repeats_at,json=repeatsAt,proto3" json:"repeats_at,omitempty"`
+	Rows      uint64                 `protobuf:"fixed64,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Vouched   bool                   `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Stale     bool                   `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The caller gave no date, so at is the time of the request.
+	Undated       bool `protobuf:"varint,8,opt,name=undated,proto3" json:"undated,omitempty"`
+	Replaced      bool `protobuf:"varint,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedLoad) Reset() {
+	*x = FeedLoad{}
+	mi := &file_picket_wire_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedLoad) ProtoMessage() {}
+
+func (x *FeedLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedLoad.ProtoReflect.Descriptor instead.
+func (*FeedLoad) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FeedLoad) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *FeedLoad) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FeedLoad) GetExportAt() int64 {
+	if x != nil {
+		return x.ExportAt
+	}
+	return 0
+}
+
+func (x *FeedLoad) GetRepeatsAt() int64 {
+	if x != nil {
+		return x.RepeatsAt
+	}
+	return 0
+}
+
+func (x *FeedLoad) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *FeedLoad) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *FeedLoad) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *FeedLoad) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
+}
+
+func (x *FeedLoad) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
+// A picket.v1.WithdrawFilesRequest.Row, with the same numbers.
+type FeedRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind          FeedRow_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=picket.wire.FeedRow_Kind" json:"kind,omitempty"`
+	SourceVersion *uint64                `protobuf:"varint,3,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRow) Reset() {
+	*x = FeedRow{}
+	mi := &file_picket_wire_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRow) ProtoMessage() {}
+
+func (x *FeedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRow.ProtoReflect.Descriptor instead.
+func (*FeedRow) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FeedRow) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *FeedRow) GetKind() FeedRow_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return FeedRow_KIND_UNSPECIFIED
+}
+
+func (x *FeedRow) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
 // Index nodes can't seal, so a gateway tells them the seal of what is to remain. A later erasure covers the earlier one.
 type LabelErasure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -714,7 +1082,7 @@ type LabelErasure struct {
 
 func (x *LabelErasure) Reset() {
 	*x = LabelErasure{}
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +1094,7 @@ func (x *LabelErasure) String() string {
 func (*LabelErasure) ProtoMessage() {}
 
 func (x *LabelErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +1107,7 @@ func (x *LabelErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelErasure.ProtoReflect.Descriptor instead.
 func (*LabelErasure) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LabelErasure) GetTitle() bool {
@@ -781,7 +1149,7 @@ type ChunkSeal struct {
 
 func (x *ChunkSeal) Reset() {
 	*x = ChunkSeal{}
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +1161,7 @@ func (x *ChunkSeal) String() string {
 func (*ChunkSeal) ProtoMessage() {}
 
 func (x *ChunkSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +1174,7 @@ func (x *ChunkSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSeal.ProtoReflect.Descriptor instead.
 func (*ChunkSeal) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChunkSeal) GetPosition() uint32 {
@@ -835,7 +1203,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1215,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1228,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Debt) GetId() string {
@@ -895,7 +1263,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1275,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1288,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Transfer) GetTo() string {
@@ -989,7 +1357,7 @@ type TitleCheck struct {
 
 func (x *TitleCheck) Reset() {
 	*x = TitleCheck{}
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1369,7 @@ func (x *TitleCheck) String() string {
 func (*TitleCheck) ProtoMessage() {}
 
 func (x *TitleCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1382,7 @@ func (x *TitleCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleCheck.ProtoReflect.Descriptor instead.
 func (*TitleCheck) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TitleCheck) GetRetractedChunks() uint32 {
@@ -1061,7 +1429,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1441,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1454,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Placement) GetGeneration() uint64 {
@@ -1129,7 +1497,7 @@ type RawWrite struct {
 
 func (x *RawWrite) Reset() {
 	*x = RawWrite{}
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1509,7 @@ func (x *RawWrite) String() string {
 func (*RawWrite) ProtoMessage() {}
 
 func (x *RawWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1522,7 @@ func (x *RawWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite.ProtoReflect.Descriptor instead.
 func (*RawWrite) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RawWrite) GetEntries() []*RawWrite_Entry {
@@ -1209,7 +1577,7 @@ type PermissionCommand struct {
 
 func (x *PermissionCommand) Reset() {
 	*x = PermissionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1589,7 @@ func (x *PermissionCommand) String() string {
 func (*PermissionCommand) ProtoMessage() {}
 
 func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1602,7 @@ func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionCommand.ProtoReflect.Descriptor instead.
 func (*PermissionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PermissionCommand) GetRequest() []byte {
@@ -1374,7 +1742,7 @@ type EarlierOrigin struct {
 
 func (x *EarlierOrigin) Reset() {
 	*x = EarlierOrigin{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1754,7 @@ func (x *EarlierOrigin) String() string {
 func (*EarlierOrigin) ProtoMessage() {}
 
 func (x *EarlierOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1767,7 @@ func (x *EarlierOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOrigin.ProtoReflect.Descriptor instead.
 func (*EarlierOrigin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EarlierOrigin) GetObject() string {
@@ -1433,7 +1801,7 @@ type LateExclusion struct {
 
 func (x *LateExclusion) Reset() {
 	*x = LateExclusion{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1813,7 @@ func (x *LateExclusion) String() string {
 func (*LateExclusion) ProtoMessage() {}
 
 func (x *LateExclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1826,7 @@ func (x *LateExclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateExclusion.ProtoReflect.Descriptor instead.
 func (*LateExclusion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LateExclusion) GetKey() []byte {
@@ -1500,7 +1868,7 @@ type PermissionResult struct {
 
 func (x *PermissionResult) Reset() {
 	*x = PermissionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1880,7 @@ func (x *PermissionResult) String() string {
 func (*PermissionResult) ProtoMessage() {}
 
 func (x *PermissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1893,7 @@ func (x *PermissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionResult.ProtoReflect.Descriptor instead.
 func (*PermissionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PermissionResult) GetChanged() []bool {
@@ -1567,7 +1935,7 @@ type PermissionPin struct {
 
 func (x *PermissionPin) Reset() {
 	*x = PermissionPin{}
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1947,7 @@ func (x *PermissionPin) String() string {
 func (*PermissionPin) ProtoMessage() {}
 
 func (x *PermissionPin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1960,7 @@ func (x *PermissionPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin.ProtoReflect.Descriptor instead.
 func (*PermissionPin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PermissionPin) GetClosed() bool {
@@ -1680,14 +2048,17 @@ type VersionCommand struct {
 	Moves []*VersionCommand_FeedMove `protobuf:"bytes,120,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The served documents that those moves lead to, from which the command retracts their old ids' marked text.
 	// Any other that gets marks is withdrawn.
-	Screened      []string `protobuf:"bytes,121,rep,name=screened,proto3" json:"screened,omitempty"`
+	Screened []string `protobuf:"bytes,121,rep,name=screened,proto3" json:"screened,omitempty"`
+	// From protocol 9: the feed that the puts and the rows come from.
+	Feed          *FeedLoad  `protobuf:"bytes,150,opt,name=feed,proto3" json:"feed,omitempty"`
+	Rows          []*FeedRow `protobuf:"bytes,151,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand) Reset() {
 	*x = VersionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +2070,7 @@ func (x *VersionCommand) String() string {
 func (*VersionCommand) ProtoMessage() {}
 
 func (x *VersionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +2083,7 @@ func (x *VersionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand.ProtoReflect.Descriptor instead.
 func (*VersionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VersionCommand) GetPuts() []*VersionCommand_Put {
@@ -1848,6 +2219,20 @@ func (x *VersionCommand) GetScreened() []string {
 	return nil
 }
 
+func (x *VersionCommand) GetFeed() *FeedLoad {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
+func (x *VersionCommand) GetRows() []*FeedRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type VersionResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []uint64               `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
@@ -1876,7 +2261,7 @@ type VersionResult struct {
 
 func (x *VersionResult) Reset() {
 	*x = VersionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2273,7 @@ func (x *VersionResult) String() string {
 func (*VersionResult) ProtoMessage() {}
 
 func (x *VersionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2286,7 @@ func (x *VersionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionResult.ProtoReflect.Descriptor instead.
 func (*VersionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VersionResult) GetVersions() []uint64 {
@@ -1997,7 +2382,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2394,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2407,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeyRecord) GetHash() []byte {
@@ -2100,7 +2485,7 @@ type KeptVersion struct {
 
 func (x *KeptVersion) Reset() {
 	*x = KeptVersion{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2497,7 @@ func (x *KeptVersion) String() string {
 func (*KeptVersion) ProtoMessage() {}
 
 func (x *KeptVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2510,7 @@ func (x *KeptVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVersion.ProtoReflect.Descriptor instead.
 func (*KeptVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeptVersion) GetCopy() string {
@@ -2152,7 +2537,7 @@ type HoldRecords struct {
 
 func (x *HoldRecords) Reset() {
 	*x = HoldRecords{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2549,7 @@ func (x *HoldRecords) String() string {
 func (*HoldRecords) ProtoMessage() {}
 
 func (x *HoldRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2562,7 @@ func (x *HoldRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecords.ProtoReflect.Descriptor instead.
 func (*HoldRecords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HoldRecords) GetHolds() []*HoldRecord {
@@ -2199,7 +2584,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2596,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2609,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HoldRecord) GetReason() string {
@@ -2274,7 +2659,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2671,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2684,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PurgeRecord) GetAuthor() string {
@@ -2417,7 +2802,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2814,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2827,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{20}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveRecord) GetLast() uint64 {
@@ -2573,7 +2958,7 @@ type DeclaredMoves struct {
 
 func (x *DeclaredMoves) Reset() {
 	*x = DeclaredMoves{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2970,7 @@ func (x *DeclaredMoves) String() string {
 func (*DeclaredMoves) ProtoMessage() {}
 
 func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2983,7 @@ func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{21}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeclaredMoves) GetMoves() []*DeclaredMoves_Move {
@@ -2645,7 +3030,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +3042,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +3055,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{22}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -2732,7 +3117,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +3129,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +3142,7 @@ func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite_Entry.ProtoReflect.Descriptor instead.
 func (*RawWrite_Entry) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *RawWrite_Entry) GetKey() []byte {
@@ -2812,7 +3197,7 @@ type PermissionPin_KeptLevel struct {
 
 func (x *PermissionPin_KeptLevel) Reset() {
 	*x = PermissionPin_KeptLevel{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3209,7 @@ func (x *PermissionPin_KeptLevel) String() string {
 func (*PermissionPin_KeptLevel) ProtoMessage() {}
 
 func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3222,7 @@ func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_KeptLevel.ProtoReflect.Descriptor instead.
 func (*PermissionPin_KeptLevel) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *PermissionPin_KeptLevel) GetFolder() string {
@@ -2887,7 +3272,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3284,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3297,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -3070,14 +3455,16 @@ type VersionCommand_Put struct {
 	StaysAt int64 `protobuf:"varint,110,opt,name=stays_at,json=staysAt,proto3" json:"stays_at,omitempty"`
 	// From protocol 8 on, a put has none of moved_from, absent_givers, moves, reuses_at, onward and stays_at.
 	// A proof counts even if the put has no version.
-	Proof         *VersionCommand_Proof `protobuf:"bytes,120,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *VersionCommand_Proof `protobuf:"bytes,120,opt,name=proof,proto3" json:"proof,omitempty"`
+	// With feed: the put has no version, since its line is the stored one.
+	RepeatsLine   bool `protobuf:"varint,150,opt,name=repeats_line,json=repeatsLine,proto3" json:"repeats_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3476,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3489,7 @@ func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Put.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Put) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *VersionCommand_Put) GetId() string {
@@ -3329,6 +3716,13 @@ func (x *VersionCommand_Put) GetProof() *VersionCommand_Proof {
 	return nil
 }
 
+func (x *VersionCommand_Put) GetRepeatsLine() bool {
+	if x != nil {
+		return x.RepeatsLine
+	}
+	return false
+}
+
 // A feed's move, which ends its old id. A repeat does nothing.
 type VersionCommand_FeedMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3350,7 +3744,7 @@ type VersionCommand_FeedMove struct {
 
 func (x *VersionCommand_FeedMove) Reset() {
 	*x = VersionCommand_FeedMove{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3756,7 @@ func (x *VersionCommand_FeedMove) String() string {
 func (*VersionCommand_FeedMove) ProtoMessage() {}
 
 func (x *VersionCommand_FeedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3769,7 @@ func (x *VersionCommand_FeedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_FeedMove.ProtoReflect.Descriptor instead.
 func (*VersionCommand_FeedMove) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *VersionCommand_FeedMove) GetFrom() string {
@@ -3438,7 +3832,7 @@ type VersionCommand_Proof struct {
 
 func (x *VersionCommand_Proof) Reset() {
 	*x = VersionCommand_Proof{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3844,7 @@ func (x *VersionCommand_Proof) String() string {
 func (*VersionCommand_Proof) ProtoMessage() {}
 
 func (x *VersionCommand_Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3857,7 @@ func (x *VersionCommand_Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Proof.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Proof) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 2}
 }
 
 func (x *VersionCommand_Proof) GetLineAt() int64 {
@@ -3496,7 +3890,7 @@ type VersionCommand_Move struct {
 
 func (x *VersionCommand_Move) Reset() {
 	*x = VersionCommand_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3902,7 @@ func (x *VersionCommand_Move) String() string {
 func (*VersionCommand_Move) ProtoMessage() {}
 
 func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3915,7 @@ func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Move.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 3}
 }
 
 func (x *VersionCommand_Move) GetFrom() string {
@@ -3574,7 +3968,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3980,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3993,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 4}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -3646,7 +4040,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +4052,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +4065,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 5}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -3734,7 +4128,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +4140,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +4153,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 6}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -3833,7 +4227,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +4239,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +4252,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 7}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -3934,7 +4328,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4340,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4353,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 8}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -4026,7 +4420,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[35]
+	mi := &file_picket_wire_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4432,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[35]
+	mi := &file_picket_wire_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4445,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 9}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -4099,7 +4493,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[36]
+	mi := &file_picket_wire_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4505,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[36]
+	mi := &file_picket_wire_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4518,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 10}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -4157,7 +4551,7 @@ type DeclaredMoves_Move struct {
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[37]
+	mi := &file_picket_wire_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4563,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[37]
+	mi := &file_picket_wire_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4576,7 @@ func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves_Move.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{21, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *DeclaredMoves_Move) GetAt() int64 {
@@ -4238,7 +4632,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xd4\x10\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x82\x11\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -4308,14 +4702,47 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aline_at\x18y \x01(\x03R\x06lineAt\x12\x14\n" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
 	"\vplaceholder\x18{ \x01(\bR\vplaceholder\x12$\n" +
-	"\x0eexpiry_line_at\x18| \x01(\x03R\fexpiryLineAt\"?\n" +
+	"\x0eexpiry_line_at\x18| \x01(\x03R\fexpiryLineAt\x12,\n" +
+	"\x05feeds\x18\x96\x01 \x03(\v2\x15.picket.wire.FeedWordR\x05feeds\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_versionJ\x04\b\x1f\x10 \"\x80\x01\n" +
+	"\x0f_source_versionJ\x04\b\x1f\x10 \"\xe7\x01\n" +
+	"\bFeedWord\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x121\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1b.picket.wire.FeedWord.StateR\x05state\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04rows\x18\x04 \x01(\x06R\x04rows\x12\x1c\n" +
+	"\ttentative\x18\x05 \x01(\bR\ttentative\"N\n" +
+	"\x05State\x12\r\n" +
+	"\tSTATE_HAS\x10\x00\x12\x12\n" +
+	"\x0eSTATE_REPLACED\x10\x01\x12\x11\n" +
+	"\rSTATE_EMPTIED\x10\x02\x12\x0f\n" +
+	"\vSTATE_LACKS\x10\x03\"\xe8\x01\n" +
+	"\bFeedLoad\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1b\n" +
+	"\texport_at\x18\x03 \x01(\x03R\bexportAt\x12\x1d\n" +
+	"\n" +
+	"repeats_at\x18\x04 \x01(\x03R\trepeatsAt\x12\x12\n" +
+	"\x04rows\x18\x05 \x01(\x06R\x04rows\x12\x18\n" +
+	"\avouched\x18\x06 \x01(\bR\avouched\x12\x14\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\x12\x18\n" +
+	"\aundated\x18\b \x01(\bR\aundated\x12\x1a\n" +
+	"\breplaced\x18\t \x01(\bR\breplaced\"\xda\x01\n" +
+	"\aFeedRow\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x19.picket.wire.FeedRow.KindR\x04kind\x12*\n" +
+	"\x0esource_version\x18\x03 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01\"Q\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_LACKED\x10\x01\x12\x10\n" +
+	"\fKIND_EMPTIED\x10\x02\x12\x10\n" +
+	"\fKIND_DELETED\x10\x03B\x11\n" +
+	"\x0f_source_version\"\x80\x01\n" +
 	"\fLabelErasure\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\bR\x05title\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x12\n" +
@@ -4420,7 +4847,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	" \x01(\tR\x06leftBy\x12\x18\n" +
 	"\adropped\x18\v \x01(\bR\adropped\x12\x18\n" +
 	"\aremoved\x18\f \x01(\bR\aremoved\x12!\n" +
-	"\flowered_from\x18\r \x01(\rR\vloweredFrom\"\xd9\x1c\n" +
+	"\flowered_from\x18\r \x01(\rR\vloweredFrom\"\xd4\x1d\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -4442,7 +4869,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06answer\x18Q \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
 	"\x04time\x18R \x01(\x03R\x04time\x12:\n" +
 	"\x05moves\x18x \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x05moves\x12\x1a\n" +
-	"\bscreened\x18y \x03(\tR\bscreened\x1a\x8b\t\n" +
+	"\bscreened\x18y \x03(\tR\bscreened\x12*\n" +
+	"\x04feed\x18\x96\x01 \x01(\v2\x15.picket.wire.FeedLoadR\x04feed\x12)\n" +
+	"\x04rows\x18\x97\x01 \x03(\v2\x14.picket.wire.FeedRowR\x04rows\x1a\xaf\t\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -4479,7 +4908,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\ronward_expiry\x18] \x01(\v2\x14.picket.wire.VersionR\fonwardExpiry\x12\x14\n" +
 	"\x05patch\x18d \x01(\bR\x05patch\x12\x19\n" +
 	"\bstays_at\x18n \x01(\x03R\astaysAt\x127\n" +
-	"\x05proof\x18x \x01(\v2!.picket.wire.VersionCommand.ProofR\x05proofB\x13\n" +
+	"\x05proof\x18x \x01(\v2!.picket.wire.VersionCommand.ProofR\x05proof\x12\"\n" +
+	"\frepeats_line\x18\x96\x01 \x01(\bR\vrepeatsLineB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
 	"\r_named_expiry\x1a\xb1\x01\n" +
 	"\bFeedMove\x12\x12\n" +
@@ -4666,105 +5096,115 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 	return file_picket_wire_records_proto_rawDescData
 }
 
-var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
-	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
-	(*Version)(nil),                  // 2: picket.wire.Version
-	(*LabelErasure)(nil),             // 3: picket.wire.LabelErasure
-	(*ChunkSeal)(nil),                // 4: picket.wire.ChunkSeal
-	(*Debt)(nil),                     // 5: picket.wire.Debt
-	(*Transfer)(nil),                 // 6: picket.wire.Transfer
-	(*TitleCheck)(nil),               // 7: picket.wire.TitleCheck
-	(*Placement)(nil),                // 8: picket.wire.Placement
-	(*RawWrite)(nil),                 // 9: picket.wire.RawWrite
-	(*PermissionCommand)(nil),        // 10: picket.wire.PermissionCommand
-	(*EarlierOrigin)(nil),            // 11: picket.wire.EarlierOrigin
-	(*LateExclusion)(nil),            // 12: picket.wire.LateExclusion
-	(*PermissionResult)(nil),         // 13: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 14: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 15: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 16: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 17: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 18: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 19: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 20: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 21: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 22: picket.wire.MoveRecord
-	(*DeclaredMoves)(nil),            // 23: picket.wire.DeclaredMoves
-	(*BackupRecord)(nil),             // 24: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 25: picket.wire.RawWrite.Entry
-	(*PermissionPin_KeptLevel)(nil),  // 26: picket.wire.PermissionPin.KeptLevel
-	(*PermissionPin_Wish)(nil),       // 27: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 28: picket.wire.VersionCommand.Put
-	(*VersionCommand_FeedMove)(nil),  // 29: picket.wire.VersionCommand.FeedMove
-	(*VersionCommand_Proof)(nil),     // 30: picket.wire.VersionCommand.Proof
-	(*VersionCommand_Move)(nil),      // 31: picket.wire.VersionCommand.Move
-	(*VersionCommand_CopyOf)(nil),    // 32: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 33: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 34: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 35: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 36: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 37: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 38: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 39: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 40: picket.wire.Answer
-	(*GivenDeparture)(nil),           // 41: picket.wire.GivenDeparture
-	(*Leaver)(nil),                   // 42: picket.wire.Leaver
-	(*Point)(nil),                    // 43: picket.wire.Point
+	(FeedWord_State)(0),              // 1: picket.wire.FeedWord.State
+	(FeedRow_Kind)(0),                // 2: picket.wire.FeedRow.Kind
+	(MoveRecord_Kind)(0),             // 3: picket.wire.MoveRecord.Kind
+	(*Version)(nil),                  // 4: picket.wire.Version
+	(*FeedWord)(nil),                 // 5: picket.wire.FeedWord
+	(*FeedLoad)(nil),                 // 6: picket.wire.FeedLoad
+	(*FeedRow)(nil),                  // 7: picket.wire.FeedRow
+	(*LabelErasure)(nil),             // 8: picket.wire.LabelErasure
+	(*ChunkSeal)(nil),                // 9: picket.wire.ChunkSeal
+	(*Debt)(nil),                     // 10: picket.wire.Debt
+	(*Transfer)(nil),                 // 11: picket.wire.Transfer
+	(*TitleCheck)(nil),               // 12: picket.wire.TitleCheck
+	(*Placement)(nil),                // 13: picket.wire.Placement
+	(*RawWrite)(nil),                 // 14: picket.wire.RawWrite
+	(*PermissionCommand)(nil),        // 15: picket.wire.PermissionCommand
+	(*EarlierOrigin)(nil),            // 16: picket.wire.EarlierOrigin
+	(*LateExclusion)(nil),            // 17: picket.wire.LateExclusion
+	(*PermissionResult)(nil),         // 18: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 19: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 20: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 21: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 22: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 23: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 24: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 25: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 26: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 27: picket.wire.MoveRecord
+	(*DeclaredMoves)(nil),            // 28: picket.wire.DeclaredMoves
+	(*BackupRecord)(nil),             // 29: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 30: picket.wire.RawWrite.Entry
+	(*PermissionPin_KeptLevel)(nil),  // 31: picket.wire.PermissionPin.KeptLevel
+	(*PermissionPin_Wish)(nil),       // 32: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 33: picket.wire.VersionCommand.Put
+	(*VersionCommand_FeedMove)(nil),  // 34: picket.wire.VersionCommand.FeedMove
+	(*VersionCommand_Proof)(nil),     // 35: picket.wire.VersionCommand.Proof
+	(*VersionCommand_Move)(nil),      // 36: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 37: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 38: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 39: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 40: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 41: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 42: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 43: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 44: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 45: picket.wire.Answer
+	(*GivenDeparture)(nil),           // 46: picket.wire.GivenDeparture
+	(*Leaver)(nil),                   // 47: picket.wire.Leaver
+	(*Point)(nil),                    // 48: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
-	5,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
-	6,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
-	7,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
-	3,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
-	4,  // 5: picket.wire.LabelErasure.chunks:type_name -> picket.wire.ChunkSeal
-	2,  // 6: picket.wire.Debt.version:type_name -> picket.wire.Version
-	25, // 7: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
-	9,  // 8: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	25, // 9: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	40, // 10: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
-	12, // 11: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
-	11, // 12: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
-	41, // 13: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
-	42, // 14: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
-	27, // 15: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	27, // 16: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	26, // 17: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
-	28, // 18: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	37, // 19: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	38, // 20: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	9,  // 21: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	34, // 22: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	35, // 23: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	36, // 24: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	33, // 25: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	40, // 26: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	29, // 27: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
-	21, // 28: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	20, // 29: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 30: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	39, // 31: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 32: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 33: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 34: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	43, // 35: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	32, // 36: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	31, // 37: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 38: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	30, // 39: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
-	20, // 40: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	21, // 41: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	43, // 42: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 43: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	6,  // 44: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	10, // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
+	11, // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
+	12, // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
+	8,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
+	5,  // 5: picket.wire.Version.feeds:type_name -> picket.wire.FeedWord
+	1,  // 6: picket.wire.FeedWord.state:type_name -> picket.wire.FeedWord.State
+	2,  // 7: picket.wire.FeedRow.kind:type_name -> picket.wire.FeedRow.Kind
+	9,  // 8: picket.wire.LabelErasure.chunks:type_name -> picket.wire.ChunkSeal
+	4,  // 9: picket.wire.Debt.version:type_name -> picket.wire.Version
+	30, // 10: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	14, // 11: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
+	30, // 12: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
+	45, // 13: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	17, // 14: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
+	16, // 15: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
+	46, // 16: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
+	47, // 17: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
+	32, // 18: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	32, // 19: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	31, // 20: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
+	33, // 21: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	42, // 22: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	43, // 23: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	14, // 24: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	39, // 25: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	40, // 26: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	41, // 27: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	38, // 28: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	45, // 29: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	34, // 30: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
+	6,  // 31: picket.wire.VersionCommand.feed:type_name -> picket.wire.FeedLoad
+	7,  // 32: picket.wire.VersionCommand.rows:type_name -> picket.wire.FeedRow
+	26, // 33: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	25, // 34: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	3,  // 35: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	44, // 36: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	4,  // 37: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	4,  // 38: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	4,  // 39: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	48, // 40: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	37, // 41: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	36, // 42: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	4,  // 43: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	35, // 44: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
+	25, // 45: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	26, // 46: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	48, // 47: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	4,  // 48: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	11, // 49: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -4776,24 +5216,25 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_review_proto_init()
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[13].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[3].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[32].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[34].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[33].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[35].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[36].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[37].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[38].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   38,
+			NumEnums:      4,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedgate"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -45,6 +46,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			w.checkConfirmed(seen)
 		}
 	}
+	w.beginFeed(&cmd)
 	w.followPatches(cmd.Withdrawals)
 	w.followTouches(cmd.Retracts)
 	review := w.beginReview(&cmd)
@@ -146,6 +148,8 @@ type writer struct {
 	covered []versionName
 	// withRetractions lists the versions that the command has saved with anything retracted. See retention.go.
 	withRetractions []versionName
+	// gate is nil unless the command comes from a feed. See feed_gate.go.
+	gate *feedgate.Gate
 	// linking is explained in follow.go.
 	linking linking
 	// held lists the stored documents that the command has brought a hold to.
@@ -222,6 +226,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	case next == nil:
 		w.noteStay(p, latest)
 		w.noteProof(p, latest)
+		w.noteRepeatedLine(p, latest)
 	case !w.expect(p.Id, latest, p.ExpectedVersion):
 	case latest.SourceVersion != nil && next.SourceVersion == nil:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has a source_version, so a put must bring one", p.Id))
@@ -231,7 +236,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		w.ended = append(w.ended, strconv.Quote(p.Id))
 	case retracted(latest) && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
-	case p.Unscreened && keys.HasRetractions(latest), p.Debts > w.debts(p, latest),
+	case p.Unscreened && keys.HasRetractions(latest), p.Debts > w.debts(p, latest), w.isLate(p, latest),
 		p.Kept != w.putIsHeld(p.Id, latest, next):
 		w.unseen = append(w.unseen, strconv.Quote(p.Id))
 	case p.Revives && !p.Reinstate:
@@ -246,7 +251,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		if latest.Withdrawn && latest.Origin != wire.Version_ORIGIN_FILE {
 			w.linking.putLate = append(w.linking.putLate, p.Id)
 		}
-		next.TextSince = textSince(p, latest)
+		next.TextSince, next.Feeds = textSince(p, latest), w.wordsAfter(p, latest)
 		if !p.WholeRecord {
 			inherit(p, latest)
 		}

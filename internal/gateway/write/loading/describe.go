@@ -11,6 +11,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/read/export"
+	"larkmoor.example/picket/internal/schema/feedgate"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/traceset"
@@ -106,6 +107,7 @@ func describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	if !v.Retracted || v.Withdrawn && v.Origin != wire.Version_ORIGIN_FILE {
 		doc.Digest = v.Digest
 	}
+	doc.Feeds = feedgate.Holders(v)
 	standing := feedmoves.StandingOf(v)
 	doc.LeftAt, doc.LineAt, doc.Stays, doc.Placeholder = standing.LeftAt, standing.LineAt, standing.Stays, v.Placeholder
 	for _, t := range v.Transfers {

@@ -35,7 +35,7 @@ func (l *load) inheritExpiry() (kept bool) {
 		if !own || now.ExpiryShortened && !l.isNewer() || l.isOutdated() {
 			return true
 		}
-		if l.outcome.Stale = l.stored.stale && !l.isNewer(); l.outcome.Stale {
+		if l.outcome.Stale = l.isStale() && !l.isNewer(); l.outcome.Stale {
 			return true
 		}
 		next.Expires, next.ExpiryShortened = asked, false

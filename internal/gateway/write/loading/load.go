@@ -9,6 +9,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/feedgate"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/markset"
@@ -46,6 +47,8 @@ type load struct {
 	writes bool
 	// verdict is what judge has found.
 	verdict feedmoves.Verdict
+	// order is the line's place among its source's words about the id.
+	order feedgate.Order
 }
 
 func (l *load) plan(ctx context.Context) (step, error) {
@@ -59,6 +62,7 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		return step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome}, nil
 	}
 	l.judge()
+	l.order = l.stored.gate.Order(l.latest, l.doc.SourceVersion)
 	l.findGivers()
 	if err := l.findSkipped(ctx); err != nil {
 		return step{}, err
@@ -93,10 +97,14 @@ func (l *load) decide(ctx context.Context) (step, error) {
 	case err != nil:
 		return step{}, err
 	case same:
-		return l.skip(picketv1.LoadOutcome_KIND_UNCHANGED), nil
+		skipped := l.skip(picketv1.LoadOutcome_KIND_UNCHANGED)
+		skipped.put.RepeatsLine = l.stored.gate != nil
+		return skipped, nil
 	case l.isOutdated() && !l.mendsStoredVersion() && !l.servesAgain():
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
+	case !l.stored.gate.Admits(l.latest, l.next):
+		return l.skipLate(), nil
 	}
 	return l.write(), nil
 }
@@ -260,7 +268,7 @@ func equal[T comparable](a, b *T) bool { return a == b || a != nil && b != nil &
 // it, or it is retracted and must still know its file, in case that moves.
 func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	latest, next := l.latest, l.next
-	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.RetractedChunks
+	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.GetRetractedChunks()
 	skipped := l.confirm()
 	skipped.notes, skipped.put.Proof = slices.Concat(l.past.notes, l.expiryNotes()), l.newProof()
 	if kind == picketv1.LoadOutcome_KIND_OUTDATED {

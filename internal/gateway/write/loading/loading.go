@@ -17,6 +17,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/feedgate"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
@@ -73,6 +74,10 @@ type records struct {
 	at token.Point
 	// stale says that the load that they were read for is older than another of its source.
 	stale bool
+	// gate is nil unless that load is a feed's, and datesFeeds is set.
+	gate *feedgate.Gate
+	// datesFeeds says that the store's protocol is one in which records have their feeds' words.
+	datesFeeds bool
 	// marksRead has the documents whose pages readMarks has read.
 	marksRead map[string]bool
 	// links has what readLinks found.
@@ -108,7 +113,7 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 	found := records{
 		of: make(map[string]*wire.Version, len(resp.GetOps())),
 		at: token.PointOf(resp.GetPosition().GetPoint()), marksRead: map[string]bool{},
-		endsIDs: hasRules, notesTouches: hasRules,
+		endsIDs: hasRules, notesTouches: hasRules, datesFeeds: datesFeeds(resp),
 	}
 	for _, op := range resp.GetOps() {
 		id, v := string(keys.Name(op.GetKey())), &wire.Version{}

@@ -87,6 +87,11 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		return nil, err
 	}
 	stored.stale = overtaken || req.GetLoad().GetStale()
+	if load := req.GetLoad(); isFeed(load) {
+		if stored.gate, err = s.readGate(ctx, load.GetSource(), load.GetDate(), stored); err != nil {
+			return nil, err
+		}
+	}
 	steps, err := s.planAll(ctx, req, stored)
 	if err != nil {
 		return nil, err
@@ -277,6 +282,9 @@ func assemble(steps []step, stored records) (_ *Plan, err error) {
 				cmd.Seen = append(cmd.Seen, stored.seen(id))
 			}
 		}
+	}
+	if stored.gate != nil {
+		cmd.Feed = stored.gate.FeedLoad
 	}
 	cmd.Outcomes, err = answer.MarshalVT()
 	return &Plan{Command: cmd, documents: len(steps)}, err

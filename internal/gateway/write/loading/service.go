@@ -32,7 +32,7 @@ func (s Service) ListRoots(ctx context.Context, req *picketv1.ListRootsRequest) 
 	if err != nil {
 		return nil, err
 	}
-	resp := &picketv1.ListRootsResponse{Token: s.Backend.Token(token.PointOf(found.GetPosition().GetPoint()))}
+	resp := &picketv1.ListRootsResponse{Token: s.Backend.Token(token.PointOf(found.GetPosition().GetPoint())), DatesFeeds: datesFeeds(found)}
 	for _, op := range found.GetOps() {
 		if keys.BucketOf(op.GetKey()) == keys.Sources {
 			resp.History = op.GetValue()
@@ -111,6 +111,9 @@ func (s Service) WithdrawFiles(
 ) (*picketv1.WithdrawFilesResponse, error) {
 	if err := validate.WithdrawFiles(req); err != nil {
 		return nil, err
+	}
+	if req.GetDate() != nil {
+		return s.withdrawRows(ctx, req)
 	}
 	cmd := &wire.VersionCommand{}
 	var ids []string

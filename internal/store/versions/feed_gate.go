@@ -1,0 +1,88 @@
+package versions
+
+import (
+	"bytes"
+
+	"larkmoor.example/picket/internal/schema/feedgate"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Package feedgate has the rules that every change by a feed passes. This file applies them to a command.
+
+// beginFeed records a full export's date, and turns the rows that pass the gate into withdrawals and retractions.
+func (w *writer) beginFeed(cmd *wire.VersionCommand) {
+	if cmd.Feed == nil || w.tx.Protocol() < wire.MendsProtocol {
+		return
+	}
+	key := keys.Under(keys.ExportedAtPrefix, cmd.Feed.Source)
+	stored, _ := w.get(key)
+	w.gate = &feedgate.Gate{FeedLoad: cmd.Feed, ExportedAt: keys.ParseExportedAt(stored)}
+	if at := w.gate.ExportedAtAfter(); at > w.gate.ExportedAt {
+		w.set(key, keys.ExportedAtValue(at))
+	}
+	for _, row := range cmd.Rows {
+		switch outcome := w.gate.Judge(w.load(row.Id), row); {
+		case outcome == feedgate.Outdated:
+		case row.Kind == wire.FeedRow_KIND_DELETED:
+			w.ensureRecord(row.Id)
+			cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{Id: row.Id})
+		default:
+			cmd.Withdrawals = append(cmd.Withdrawals, w.dropRow(row, outcome)...)
+		}
+	}
+}
+
+// dropRow records that a source has no text for an id. It returns the withdrawal, if one is due.
+func (w *writer) dropRow(row *wire.FeedRow, outcome feedgate.Outcome) []*wire.VersionCommand_Withdraw {
+	v := w.load(row.Id)
+	if v.Origin == wire.Version_ORIGIN_FILE {
+		return nil
+	}
+	if v.Number == 0 {
+		if row.Kind == wire.FeedRow_KIND_EMPTIED && row.SourceVersion == nil && w.gate.ExportAt != 0 {
+			return nil // the export's date says as much
+		}
+		w.ensureRecord(row.Id)
+		v = w.load(row.Id)
+	}
+	if words := w.gate.WordsAfterRow(v, row); words != nil {
+		v.Feeds = words
+		w.save(row.Id, v)
+	}
+	// The same line may return, but none from before one that has taken its text out.
+	file := &wire.VersionCommand_Withdraw{Id: row.Id, Number: v.Number, MayReturn: true}
+	if row.GetSourceVersion() > v.GetSourceVersion() {
+		file.SourceVersion = new(row.GetSourceVersion() - 1)
+	}
+	raisesFloor := file.SourceVersion != nil && (v.SourceVersion == nil || *file.SourceVersion > *v.SourceVersion)
+	// A retracted document is withdrawn too, since it may be retracted only until a question is answered.
+	if outcome == feedgate.Settled || outcome == feedgate.Anothers || v.Withdrawn && !raisesFloor {
+		return nil
+	}
+	return []*wire.VersionCommand_Withdraw{file}
+}
+
+// isLate reports whether the source has said otherwise since a put was planned.
+func (w *writer) isLate(p *wire.VersionCommand_Put, latest *wire.Version) bool {
+	return !w.gate.Admits(latest, p.Version)
+}
+
+// wordsAfter returns the words for a put's version. A write that is no feed's leaves the document its sources'.
+func (w *writer) wordsAfter(p *wire.VersionCommand_Put, latest *wire.Version) []*wire.FeedWord {
+	if w.gate == nil {
+		return latest.Feeds
+	}
+	return w.gate.WordsAfterPut(latest, !latest.Withdrawn && bytes.Equal(latest.Digest, p.Version.Digest))
+}
+
+// noteRepeatedLine is for a put without a version.
+func (w *writer) noteRepeatedLine(p *wire.VersionCommand_Put, latest *wire.Version) {
+	if w.gate == nil || !p.RepeatsLine || latest.Number == 0 {
+		return
+	}
+	if words := w.gate.WordsAfterRepeat(latest); words != nil {
+		latest.Feeds = words
+		w.save(p.Id, latest)
+	}
+}
