@@ -133,6 +133,20 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 		require.NotContains(t, b.eval(`document.querySelector("#answer .count").textContent`), "2200-")
 	})
 
+	run("links after the results have shifted", func(t *testing.T, b tab) {
+		admin := admin.in(t)
+		linked := func(id, text string) *pb.Document {
+			return with(doc(id, text), func(d *pb.Document) { d.Metadata = map[string]string{"url": "https://dms.example/" + id} })
+		}
+		admin.search(everything("ana"), admin.share("ana", linked("first", "hail"), linked("second", "hail and other weather"))...)
+		b.visit(strings.TrimSpace(picket(t, "console", "--dir", c.Dir)) + "&user=ana&q=hail")
+		b.shows(".result a", "https://dms.example/first", "https://dms.example/second")
+		admin.retract("first")
+		b.shows(".result a", "https://dms.example/second")
+		require.Equal(t, "https://dms.example/second", b.eval(`document.querySelector(".result a").href`))
+		admin.retract("second")
+	})
+
 	run("a name that becomes known", func(t *testing.T, b tab) {
 		b.enter("#explain-user", "newcomer")
 		b.enter("#explain-doc", "claim1")

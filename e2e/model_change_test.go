@@ -84,6 +84,16 @@ func TestAChangeOfModelKeepsEveryRestriction(t *testing.T) {
 		require.Equal(t, "fire", s.get("ana", "perils").GetDocument().GetChunks()[1].GetText())
 	})
 
+	t.Run("to an endpoint that then serves another model", func(t *testing.T) {
+		service := embedtest.Start(t)
+		c, s, _ := change(t, withEndpoint(t, service, 96))
+		c.Stop("gateway-0")
+		service.SetFault(otherModel)
+		c.Start("gateway-0")
+		_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Text: "flood", Mode: byVector})
+		require.ErrorContains(t, err, "another model")
+	})
+
 	t.Run("to another model under the old name", func(t *testing.T) {
 		service := embedtest.Start(t)
 		service.SetFault(otherModel)

@@ -46,7 +46,9 @@ func (c *catchUp) eachDifference(ctx context.Context, old *survivor, take func(e
 	wanted := map[content.Key]entry{}
 	var kept []entry
 	err := compare(ctx, c.Session, old, func(p pair) (err error) {
-		if isEndedHere := p.theirs == nil && bytes.HasPrefix(p.key, keys.EndedAdminKeysPrefix); isEndedHere || !belongs(old.of, p.key) || isSameRecord(old.of, p) {
+		// The old cluster can't know of an admin key that has ended here, nor of this cluster's own model.
+		isOnlyOurs := p.theirs == nil && hasAnyPrefix(p.key, keys.EndedAdminKeysPrefix, keys.ModelKey(""))
+		if isOnlyOurs || !belongs(old.of, p.key) || isSameRecord(old.of, p) {
 			return nil
 		}
 		p = p.clone()

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/outgoing"
 	"larkmoor.example/picket/internal/base/refusal"
 )
 
@@ -48,9 +49,12 @@ type Login struct {
 
 // toProvider is how a gateway calls a provider. Anyone can cause a call with a
 // forged token, since the keys are fetched for each signature that fails.
-type toProvider struct{ pace *rate.Limiter }
+type toProvider struct {
+	pace *rate.Limiter
+	next http.RoundTripper
+}
 
-var providerClient = &http.Client{Timeout: providerTimeout, Transport: toProvider{rate.NewLimiter(2, 10)}}
+var providerClient = &http.Client{Timeout: providerTimeout, Transport: toProvider{rate.NewLimiter(2, 10), outgoing.NewTransport()}}
 
 // RoundTrip holds the keys' address, and any redirect, to the issuer's rule.
 func (t toProvider) RoundTrip(req *http.Request) (*http.Response, error) {
@@ -60,7 +64,7 @@ func (t toProvider) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err := t.pace.Wait(req.Context()); err != nil {
 		return nil, err
 	}
-	resp, err := http.DefaultTransport.RoundTrip(req)
+	resp, err := t.next.RoundTrip(req)
 	if err == nil {
 		resp.Body = http.MaxBytesReader(nil, resp.Body, maxProviderReply)
 	}

@@ -16,7 +16,7 @@ func TestCallsToTheProviderArePacedAndNeverInTheClear(t *testing.T) {
 	var calls atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { calls.Add(1) }))
 	defer server.Close()
-	client := &http.Client{Timeout: time.Minute, Transport: toProvider{rate.NewLimiter(rate.Every(time.Hour), 2)}}
+	client := &http.Client{Timeout: time.Minute, Transport: toProvider{rate.NewLimiter(rate.Every(time.Hour), 2), http.DefaultTransport}}
 	get := func(url string) error {
 		req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 		require.NoError(t, err)

@@ -147,7 +147,7 @@ func (x *expander) add(made *Expansion, typed Term, text string) {
 	}) {
 		return
 	}
-	if len(other.Terms) > 1 || strings.Contains(text, " ") {
+	if other.spansWords() || strings.Contains(text, " ") {
 		other = Parse(`"` + text + `"`)
 	}
 	// A phrase that need not match takes a condition, and a query with one can't be cut to its rarest words.
@@ -163,10 +163,18 @@ func (x *expander) add(made *Expansion, typed Term, text string) {
 	x.allow(typed, other)
 	for _, t := range other.Terms {
 		if x.find(t.Term) < 0 {
-			x.Terms = append(x.Terms, QueryTerm{Term: t.Term, loose: t.loose, stop: t.stop, spelling: t.spelling, standIn: true, standsFor: typed})
+			x.Terms = append(x.Terms, QueryTerm{
+				Term: t.Term, loose: t.loose, stop: t.stop, joined: t.joined, spelling: t.spelling, standIn: true, standsFor: typed,
+			})
 		}
 	}
 	x.room, made.Synonyms = x.room-len(other.Terms), append(made.Synonyms, text)
+}
+
+// spansWords reports whether the query has several terms, other than two spellings of some initials.
+func (q *Query) spansWords() bool {
+	isInitials := len(q.Terms) == 2 && q.Terms[0].half != q.Terms[1].half && !q.Terms[0].code && !q.Terms[1].code
+	return len(q.Terms) > 1 && !isInitials
 }
 
 // allow lets another query match wherever the condition seeks a term.

@@ -11,7 +11,10 @@ import (
 
 func expanded(t *testing.T, text string) (*Query, []Expansion) {
 	thesaurus := NewThesaurus()
-	for _, rule := range []string{"car,vehicle,motor car", "TP,third party", "third,3rd", "IT,information technology", "P&I,protection and indemnity", "洪水,水灾"} {
+	for _, rule := range []string{
+		"car,vehicle,motor car", "TP,third party", "third,3rd", "IT,information technology", "P&I,protection and indemnity", "洪水,水灾",
+		"United Kingdom,UK", "Europe,E.U.", "homeowners,HO-3,home@larkmoor.example",
+	} {
 		for typed := range strings.SplitSeq(rule, ",") {
 			thesaurus.Add(typed, strings.Split(rule, ","))
 		}
@@ -62,11 +65,24 @@ func TestSynonymsMatchBelowWhatWasTyped(t *testing.T) {
 		`"burst pipe" car`:       "burst pipe and car,burst pipe and vehicle,burst pipe and wall|car,vehicle",
 		"CAR-2026-004417":        "CAR-2026-004417|vehicle",
 		"tp AND car":             "car of TP,vehicle of TP,vehicle of a third party|third vehicle party,TP,vehicle",
+		"United Kingdom":         "United Kingdom,in the UK,in the U.K. alone|in the US",
+		"Europe":                 "Europe,the E.U.,in all of the EU|E and U",
 		"flood -car":             "flood and vehicle|flood and car",
 	} {
 		q, _ := expanded(t, text)
 		want, _, _ := strings.Cut(cases, "|")
 		require.Equal(t, strings.Split(want, ","), ranked(t, q, strings.Split(strings.Replace(cases, "|", ",", 1), ",")), text)
+	}
+}
+
+// A shard looks for only such terms among the identifiers of metadata, and the gateway's score counts them all.
+func TestASynonymThatIsACodeIsSoughtInMetadata(t *testing.T) {
+	q, _ := expanded(t, "homeowners")
+	sent := DecodeUnweighed(q.EncodeUnweighed())
+	for _, code := range []string{"HO-3", "home@larkmoor.example"} {
+		at := sent.find(Parse(code).Terms[0].Term)
+		require.GreaterOrEqual(t, at, 0, code)
+		require.True(t, sent.Terms[at].MayBeInValues(), code)
 	}
 }
 

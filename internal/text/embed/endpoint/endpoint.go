@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larkmoor.example/picket/internal/base/outgoing"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/embed"
 )
@@ -67,7 +68,7 @@ func New(config Config, space embed.Space) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := outgoing.NewTransport()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 256, 256
 	c := &Client{config: config, url: target.String(), space: space, callTimeout: callTimeout, http: &http.Client{
 		Transport: transport,

@@ -34,6 +34,19 @@ export const field = (id) => /** @type {HTMLInputElement} */ (byId(id));
  */
 export const fill = (id, ...children) => update(byId(id), el("div", ...children));
 
+/** What the person has done to an element, and the one attribute that is updated in place. */
+const changeable = ["open", "title"];
+
+/**
+ * An element is kept only if it has just the attributes of the wanted one, so that no link keeps an earlier address.
+ * @param {HTMLElement} shown
+ * @param {HTMLElement} wanted
+ */
+function isAlike(shown, wanted) {
+  const names = [...shown.getAttributeNames(), ...wanted.getAttributeNames()].filter((each) => !changeable.includes(each));
+  return shown.tagName === wanted.tagName && names.every((each) => shown.getAttribute(each) === wanted.getAttribute(each));
+}
+
 /**
  * @param {HTMLElement} shown
  * @param {HTMLElement} wanted
@@ -44,7 +57,7 @@ function update(shown, wanted) {
   children.forEach((child, i) => {
     const old = had[i];
     if (!old) shown.append(child);
-    else if (old instanceof HTMLElement && child instanceof HTMLElement && old.tagName === child.tagName && old.className === child.className) {
+    else if (old instanceof HTMLElement && child instanceof HTMLElement && isAlike(old, child)) {
       Object.assign(old, { title: child.title, onclick: child.onclick });
       update(old, child);
     } else if (!old.isEqualNode(child)) old.replaceWith(child);
