@@ -53,8 +53,9 @@ s3: bin/seaweedfs
 # Tests picket connect against a real domain controller and file server, each package in a network namespace of its own.
 # It needs root, iproute2, and Debian's samba-ad-dc, samba-ad-provision and slapd.
 connect:
-	printf '%s\n' '-skip AShare/nights ./e2e/connect/... ./internal/lab/sambatest' '-run /nights/windows ./e2e/connect' '-run /nights/unix ./e2e/connect' | \
-		xargs -L 1 -P 3 go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -"
+	printf '%s\n' '-skip AShare/(nights|moves) ./e2e/connect/... ./internal/lab/sambatest' '-run AShare/moves ./e2e/connect' \
+		'-run /nights/windows ./e2e/connect' '-run /nights/unix ./e2e/connect' | \
+		xargs -L 1 -P 4 go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -"
 
 # Installs the chart on a real control plane, and runs its pods as processes. It needs root, iproute2 and micromamba.
 # Each test has a control plane and twelve nodes, so it gets four processors.

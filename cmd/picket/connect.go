@@ -81,6 +81,7 @@ The key needs the scopes documents, permissions and lift. After an interruption,
 		defer unlock()
 		const progressPause = 10 * time.Second
 		config.Cluster, config.Progress = importer.Over(c), connect.Lines(cmd.ErrOrStderr(), progressPause)
+		config.Warn = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "picket:", display.SafeLines(err.Error())) }
 		source, err := kinds[config.URL.Scheme](config)
 		if err != nil {
 			return err

@@ -43,6 +43,9 @@ func TestAShare(t *testing.T) {
 	for _, story := range stories {
 		t.Run(story.name, func(t *testing.T) { story.run(newSite(t, c.Domain, sambatest.WindowsShare), c) })
 	}
+	for _, story := range moves {
+		t.Run("moves/"+story.name, func(t *testing.T) { story.run(newSite(t, c.Domain, sambatest.UnixShare), c) })
+	}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		for _, share := range []string{sambatest.WindowsShare, sambatest.UnixShare} {
 			t.Run(fmt.Sprint("nights/", share, "/", seed), func(t *testing.T) { runNights(t, c, share, seed) })

@@ -24,7 +24,8 @@ import (
 )
 
 // Each night people edit, move and delete files, and change rules and groups. Others put up walls, retract, hold and purge.
-// The connector is killed, and the cluster is restored. Each morning every user opens every file, at the server and in Picket.
+// Files move during a walk and to another share, and get links. The connector is killed and loses its state, a shard pauses, and the cluster is restored.
+// Each morning every user opens every file, at the server and in Picket.
 
 type nights struct {
 	*site
@@ -41,13 +42,13 @@ type nights struct {
 	hasOpened map[[2]string]bool
 	// agreed counts the unlisted files that both have opened, and that both have refused.
 	agreed map[bool]int
+	// links last for one night. Each is among files, with its target's.
+	links []string
 }
 
 type file struct {
 	text                          string
 	isWalled, isRetracted, isHeld bool
-	// hasMoved and isResaved are since the cluster last saw the file.
-	hasMoved, isResaved bool
 }
 
 func runNights(t *testing.T, c company, share string, seed uint64) {
@@ -68,12 +69,14 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 		n.addFile()
 	}
 	changes := []func(){
-		n.addFile, n.addFolder, n.edit, n.saveByRename, n.moveFile, n.moveFile, n.moveAndReplace, n.moveFolder, n.deleteFile, n.swap,
+		n.addFile, n.addFolder, n.edit, n.saveByRename, n.saveAndMove, n.moveFile, n.moveFile, n.moveAndReplace, n.moveFolder, n.deleteFile, n.swap,
 		n.changeFileRules, n.changeFileRules, n.changeFolderRules, n.changeMember, n.changeMember, n.changeAccount,
 	}
 	backup := filepath.Join(t.TempDir(), "backup")
+	var oldState func()
 	for night := range 10 {
 		t.Log("night", night)
+		n.unlink()
 		for range min(night, 1) * 10 {
 			pick(n, changes)()
 		}
@@ -84,18 +87,26 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 			n.restore(backup, seed%2 == 0 == (share == sambatest.WindowsShare))
 		}
 		n.readDirectory()
+		switch night {
+		case 1:
+			oldState = n.saveState()
+		case 2, 5:
+			n.link()
+		case 3:
+			n.state = t.TempDir()
+		case 4, 9:
+			n.moveDuringAWalk()
+		case 6:
+			oldState()
+			n.moveToAnotherShare()
+		case 7:
+			n.closeWithoutAShard()
+		}
 		opened := n.openAll()
 		if night%3 == 2 {
 			delay := time.Duration(n.rand.IntN(600)) * time.Millisecond // any moment must do
 			n.killAfter(delay, false)
 			n.killAfter(delay, true)
-		}
-		for _, f := range n.files {
-			// With another path, identity and text at once, it is no longer the same file, and only retractions and holds follow it.
-			f.isWalled = f.isWalled && (!f.hasMoved || !f.isResaved)
-			if night != 7 { // which the restore forgets
-				f.hasMoved, f.isResaved = false, false
-			}
 		}
 		n.compare(n.pass(), opened)
 		if night%4 == 1 {
@@ -104,6 +115,7 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 		}
 		if night < 6 {
 			n.restrict((night + int(seed)) % 6)
+			n.restrict(4)
 		} else if night == 6 {
 			n.picket("backup", backup)
 		}
@@ -151,6 +163,14 @@ func (n *nights) tidy() {
 func pick[T any](n *nights, from []T) T { return from[n.rand.IntN(len(from))] }
 
 func (n *nights) anyFile() string { return pick(n, slices.Sorted(maps.Keys(n.files))) }
+
+func (n *nights) anyWalledFile() string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(n.files)), func(name string) bool { return !n.files[name].isWalled })
+	if len(names) == 0 {
+		return n.anyFile()
+	}
+	return pick(n, names)
+}
 
 func (n *nights) newName(folder, ending string) string {
 	n.count++
@@ -243,10 +263,17 @@ func (n *nights) editAt(name, written string) {
 }
 
 // saveByRename does as Word does. The new file has its folder's rules.
-func (n *nights) saveByRename() {
-	name := n.anyFile()
+func (n *nights) saveByRename() { n.saveAt(n.anyFile()) }
+
+// saveAndMove takes a walled file, if there is one.
+func (n *nights) saveAndMove() {
+	name := n.anyWalledFile()
+	n.saveAt(name)
+	n.rename(name, n.newName(pick(n, n.folders), ".txt"))
+}
+
+func (n *nights) saveAt(name string) {
 	n.editAt(name, name+".tmp")
-	n.files[name].isResaved = true
 	require.NoError(n.t, n.admin.Rename(name, name+".bak"))
 	require.NoError(n.t, n.admin.Rename(name+".tmp", name))
 	require.NoError(n.t, n.admin.Remove(name+".bak"))
@@ -255,6 +282,10 @@ func (n *nights) saveByRename() {
 func (n *nights) rename(from, to string) {
 	n.t.Log("move", from, "to", to)
 	require.NoError(n.t, n.admin.Rename(from, to))
+	n.noteMove(from, to)
+}
+
+func (n *nights) noteMove(from, to string) {
 	moved := func(name string) string {
 		if name == from || strings.HasPrefix(name, from+"/") {
 			return to + name[len(from):]
@@ -264,7 +295,6 @@ func (n *nights) rename(from, to string) {
 	files := map[string]*file{}
 	for name, f := range n.files {
 		files[moved(name)], n.paths[moved(name)] = f, true
-		f.hasMoved = f.hasMoved || moved(name) != name
 	}
 	n.files = files
 	for i, name := range n.folders {
@@ -423,7 +453,9 @@ func (n *nights) compare(report connect.Report, opened map[[2]string]bool) {
 		require.NoError(n.t, err)
 		var ids []string
 		for _, result := range found.GetResults() {
-			ids = append(ids, result.GetDocumentId())
+			if result.GetDocumentId() != "other/moved.txt" { // which moveToAnotherShare checks
+				ids = append(ids, result.GetDocumentId())
+			}
 		}
 		require.ElementsMatch(n.t, served, slices.Compact(slices.Sorted(slices.Values(ids))), user)
 	}
@@ -442,5 +474,5 @@ func (n *nights) explain(user, name string) string {
 		rules, _ := n.admin.SecurityInfo(name, smb2.OwnerSecurityInformation|smb2.DACLSecurityInformation)
 		out += fmt.Sprintln(name, rules)
 	}
-	return fmt.Sprint(out, err, "\n", n.company.sids, "\n", n.members)
+	return fmt.Sprint(out, err, "\n", n.picket("review"), n.company.sids, "\n", n.members)
 }

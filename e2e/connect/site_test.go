@@ -32,10 +32,11 @@ var smallest = rig.Options{Options: cluster.Options{
 	Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1, Settings: cluster.Settings{StagingEpoch: 2 * time.Second}, // a purge waits for that
 }}
 
-// A site is a cluster, and one share that is connected to it as the source "claims".
+// A site is a cluster, and one share that is connected to it.
 type site struct {
 	t       testing.TB
 	domain  *sambatest.Domain
+	source  string
 	share   string
 	admin   *sambatest.Share
 	cluster *rig.Cluster
@@ -45,7 +46,7 @@ type site struct {
 	account, password string
 	flags             []string
 	// inDirectory keeps two passes of the directory apart. stopAnswering leaves the share's questions unanswered.
-	inDirectory   sync.Mutex
+	inDirectory   *sync.Mutex
 	stopAnswering func()
 }
 
@@ -54,21 +55,38 @@ const (
 	everyoneAll   = "D:P(A;OICI;FA;;;WD)"
 )
 
-// newSite empties the share.
+// newSite connects a share as the source "claims".
 func newSite(t testing.TB, d *sambatest.Domain, share string) *site {
-	s := &site{t: t, domain: d.For(t), share: share, state: t.TempDir(), account: sambatest.Admin, password: sambatest.Password}
-	left, err := os.ReadDir(d.Path(share))
-	require.NoError(t, err)
-	for _, entry := range left {
-		require.NoError(t, os.RemoveAll(d.Path(share, entry.Name())))
-	}
-	s.admin, err = s.domain.Mount(sambatest.Admin, share)
-	require.NoError(t, err)
-	t.Cleanup(s.admin.Close)
-	s.admin.SetRules("", everyoneAll)
+	s := &site{t: t, domain: d.For(t), source: "claims", share: share, account: sambatest.Admin, password: sambatest.Password, inDirectory: &sync.Mutex{}}
+	s.empty()
 	s.use(rig.Start(t, smallest))
 	s.readDirectory()
 	return s
+}
+
+// another connects the domain's other share to the same cluster, as the source "other".
+func (s *site) another() *site {
+	other := *s
+	if other.source, other.share, other.flags = "other", sambatest.UnixShare, nil; s.share == other.share {
+		other.share = sambatest.WindowsShare
+	}
+	other.empty()
+	other.startAnswering()
+	return &other
+}
+
+// empty leaves nothing in the share, or in the connector's state.
+func (s *site) empty() {
+	left, err := os.ReadDir(s.domain.Path(s.share))
+	require.NoError(s.t, err)
+	for _, entry := range left {
+		require.NoError(s.t, os.RemoveAll(s.domain.Path(s.share, entry.Name())))
+	}
+	s.admin, err = s.domain.Mount(sambatest.Admin, s.share)
+	require.NoError(s.t, err)
+	s.t.Cleanup(s.admin.Close)
+	s.admin.SetRules("", everyoneAll)
+	s.state = s.t.TempDir()
 }
 
 func (s *site) use(c *rig.Cluster) {
@@ -85,8 +103,8 @@ func (s *site) startAnswering() {
 	var running sync.WaitGroup
 	running.Go(func() {
 		for clock.Sleep(ctx, 20*time.Millisecond) {
-			share := s.note(ctx, "claims")
-			if len(share.WaitsFor) == 0 || s.note(ctx, "staff").Answers["claims"] == share.Question || ctx.Err() != nil {
+			share := s.note(ctx, s.source)
+			if len(share.WaitsFor) == 0 || s.note(ctx, "staff").Answers[s.source] == share.Question || ctx.Err() != nil {
 				continue
 			}
 			if out, err := s.tryDirectory(); err != nil {
@@ -109,7 +127,7 @@ func (s *site) note(ctx context.Context, source string) (note connect.Note) {
 }
 
 func (s *site) command(flags ...string) *exec.Cmd {
-	args := []string{"connect", "--dir", s.cluster.Dir, "--source", "claims", "--state", s.state, "smb://" + sambatest.Host + "/" + s.share}
+	args := []string{"connect", "--dir", s.cluster.Dir, "--source", s.source, "--state", s.state, "smb://" + sambatest.Host + "/" + s.share}
 	cmd := exec.CommandContext(s.t.Context(), rig.Binary(s.t), append(append(args, s.flags...), flags...)...)
 	cmd.Env = append(os.Environ(), "PICKET_SOURCE_USER="+s.account+"@"+sambatest.Realm, "PICKET_SOURCE_PASSWORD="+s.password)
 	return cmd
@@ -189,7 +207,7 @@ func (s *site) write(name, text, rules string) {
 // served returns the text that Picket gives a user for a path, or "".
 func (s *site) served(user, name string) string {
 	s.t.Helper()
-	resp, err := s.client.GetDocument(s.t.Context(), &picketv1.GetDocumentRequest{User: user, DocumentId: "claims/" + name})
+	resp, err := s.client.GetDocument(s.t.Context(), &picketv1.GetDocumentRequest{User: user, DocumentId: s.source + "/" + name})
 	if rpc.CodeOf(err) == rpc.CodeNotFound {
 		return ""
 	}

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
@@ -29,11 +30,13 @@ import (
 	"larkmoor.example/picket/internal/lab/sambatest"
 )
 
-var stories = []struct {
+type story struct {
 	name string
 	run  func(*site, company)
-}{
-	{"RulesAreSharedAndReadNoFile", rulesAreSharedAndReadNoFile},
+}
+
+var stories = []story{
+	{"RulesAreSharedAndReadOnlyTheirFiles", rulesAreSharedAndReadOnlyTheirFiles},
 	{"LagCloses", lagCloses},
 	{"FaultsOpenAndDeleteNothing", faultsOpenAndDeleteNothing},
 	{"ADenyDoesNotWaitForAConverter", aDenyDoesNotWaitForAConverter},
@@ -66,7 +69,7 @@ func (c company) only(names ...string) string {
 	return rules
 }
 
-func rulesAreSharedAndReadNoFile(s *site, c company) {
+func rulesAreSharedAndReadOnlyTheirFiles(s *site, c company) {
 	t := s.t
 	s.flags = []string{"--windows"}
 	s.domain.SetMember("temps", "ben", true)
@@ -93,11 +96,12 @@ func rulesAreSharedAndReadNoFile(s *site, c company) {
 
 	s.admin.SetRules("0/0.txt", c.only("ben"))
 	require.NoError(t, s.admin.Rename("1", "one"))
-	require.Zero(t, s.pass().Counts["read"])
+	require.Equal(t, 1+5, s.pass().Counts["read"])
 	require.Empty(t, s.served("ana", "0/0.txt"))
 	require.NotEmpty(t, s.served("ana", "one/1.txt"))
 
 	s.admin.SetRules("0/0.txt", everyoneReads)
+	require.Equal(t, 1, s.pass().Counts["read"])
 	require.Zero(t, s.pass().Counts["read"])
 	require.NotEmpty(t, s.served("ana", "0/0.txt"))
 	require.NotContains(t, s.picket("lift"), "claims")
@@ -229,14 +233,21 @@ type meddler struct {
 	filetree.Server
 	inWalk                 func([]*filetree.Entry)
 	afterRead, afterFolder func()
-	isDown, breaksOff      bool
+	isDown                 atomic.Bool
+	breaksOff              bool
 	// every is the connector's, or 0 for an hour. inListing comes before each listing of all permissions.
 	every     time.Duration
 	inListing func()
+	// inAwait comes before each wait for the index.
+	inAwait func()
+	// These are the connector's too. asSamba leaves out --windows.
+	warn        func(error)
+	maxRemovals *int
+	asSamba     bool
 }
 
 func (m *meddler) Walk(ctx context.Context, wants func(string) bool, found func([]*filetree.Entry)) error {
-	if m.isDown {
+	if m.isDown.Load() {
 		return io.ErrUnexpectedEOF
 	}
 	err := m.Server.Walk(ctx, wants, func(entries []*filetree.Entry) {
@@ -286,15 +297,22 @@ func (c meddlingCluster) ListPermissions(ctx context.Context, req *picketv1.List
 	return c.Cluster.ListPermissions(ctx, req)
 }
 
+func (c meddlingCluster) AwaitIndex(ctx context.Context, req *picketv1.AwaitIndexRequest) (*picketv1.AwaitIndexResponse, error) {
+	if c.m.inAwait != nil {
+		c.m.inAwait()
+	}
+	return c.Cluster.AwaitIndex(ctx, req)
+}
+
 // meddled returns what makes a pass of one connector.
 func (s *site) meddled(m *meddler) func() (*connect.Report, error) {
 	config := connect.Config{
 		Name: "claims", URL: &url.URL{Scheme: "smb", Host: sambatest.Host, Path: s.share}, Login: connect.Login{User: s.account, Password: s.password},
 		Cluster: meddlingCluster{importer.Over(s.client), m}, StateDir: s.state, Every: cmp.Or(m.every, time.Hour), MaxLag: time.Hour,
-		Progress: connect.Lines(io.Discard, time.Hour),
+		Progress: connect.Lines(io.Discard, time.Hour), Warn: m.warn, MaxRemovals: m.maxRemovals,
 	}
 	var err error
-	m.Server, err = smb.New(config, true)
+	m.Server, err = smb.New(config, s.share == sambatest.WindowsShare && !m.asSamba)
 	require.NoError(s.t, err)
 	source, err := filetree.New(config, m, importer.Options{})
 	require.NoError(s.t, err)
@@ -354,7 +372,7 @@ func oldTextGetsNoNewReaders(s *site, c company) {
 	s.passWith(&meddler{})
 	s.write("a.txt", letter, everyoneReads)
 	dying := &meddler{}
-	dying.afterRead = func() { dying.isDown = true }
+	dying.afterRead = func() { dying.isDown.Store(true) }
 	_, err := s.meddled(dying)()
 	require.Error(t, err)
 	require.Empty(t, s.served("ana", "a.txt"))

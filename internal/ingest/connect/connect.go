@@ -44,6 +44,8 @@ type Config struct {
 	MaxRemovals *int
 	// Progress is never nil.
 	Progress importer.Progress
+	// Warn, unless it is nil, tells of a failure that a pass goes on after.
+	Warn func(error)
 }
 
 // ErrLogin marks a login that the source has refused. It ends the loop, since repeats would lock the account.

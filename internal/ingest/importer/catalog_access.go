@@ -84,12 +84,26 @@ func (c chains) accessOf(name string) tree.Access {
 	for seen, grants := map[string]bool{}, true; name != "" && !seen[name]; {
 		object := c.rules[name]
 		seen[name], name = true, c.above(object)
-		a.Walls, a.Level = append(a.Walls, object.GetBlocked()...), max(a.Level, object.GetLevel())
+		share := keys.ShareOf(object.GetObject())
+		restrict := func(relation keys.Relation, group, wall string) {
+			if !keys.IsGate(share, relation, group) {
+				a.Walls = append(a.Walls, wall)
+			} else if meaning := keys.GateMeaning(relation, group); meaning != "" {
+				a.Gates = append(a.Gates, meaning)
+			}
+		}
+		a.Level = max(a.Level, object.GetLevel())
+		for _, subject := range object.GetBlocked() {
+			restrict(keys.Blocked, subject, subject)
+		}
 		for _, limit := range object.GetLimits() {
-			a.Walls = append(a.Walls, asWall(limit, object.GetObject()))
+			restrict(keys.Requires, strings.TrimPrefix(limit, "requires "), asWall(limit, object.GetObject()))
 		}
 		if grants {
 			viewers, anyEnds := viewersWithEnds(object)
+			if i := slices.Index(viewers, keys.ConnectGroupPrefix+share); i >= 0 {
+				viewers[i] = keys.ConnectGroupPrefix
+			}
 			a.Viewers, a.Excludes = append(a.Viewers, viewers...), a.Excludes || anyEnds || len(object.GetRevokedViewers()) > 0
 		}
 		a.Unplaced = a.Unplaced || object.GetParent() == "" && name != "" && !object.GetCutOff()
@@ -101,6 +115,7 @@ func (c chains) accessOf(name string) tree.Access {
 	}
 	slices.Sort(a.Walls)
 	slices.Sort(a.Viewers)
+	a.Gates = slices.Compact(slices.Sorted(slices.Values(a.Gates)))
 	a.Walls, a.Viewers = slices.Compact(a.Walls), slices.Compact(a.Viewers)
 	return a
 }

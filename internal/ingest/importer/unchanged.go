@@ -95,7 +95,7 @@ func (r *readings) statusOf(file *source.TextFile) uint64 {
 	} {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
-	return xxh3.HashSeed(b, r.reader)
+	return xxh3.HashSeed(b, r.reader^r.tree.SharedIdentity(file.ID))
 }
 
 // recall returns the id of an item that needn't be read, or "", and what was said of it. That has an error if it has no text.
@@ -119,10 +119,9 @@ func (r *readings) recall(item source.Item) (id string, _ tracecache.Note) {
 }
 
 // isConclusive reports whether any change to what a file holds would change its status too.
-// A file has an identity only on a file system whose times no program can set.
 func (r *readings) isConclusive(file *source.TextFile) bool {
 	return !file.Status.Changed.IsZero() && r.began.Sub(file.Status.Changed) > settledAfter &&
-		source.IsSelfContained(file.Path) && r.tree.FileIdentity(file.ID) != 0
+		source.IsSelfContained(file.Path) && r.tree.HasHonestTimes(file.ID)
 }
 
 // noteFailure takes in a file that gave no text. It reports whether an earlier import has failed for the same bytes.

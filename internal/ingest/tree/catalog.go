@@ -30,6 +30,9 @@ type Access struct {
 	// A viewer with an end is written as that limit is, so that it stands for no viewer who reads for longer.
 	Walls, Viewers []string
 	Level          uint32
+	// Gates has the sorted keys.GateMeaning of a connected share's own rules. They are not among Walls, and follow no file.
+	// All shares have one viewer, since their gates say who reads.
+	Gates []string
 	// Held says that the document is on legal hold.
 	Held bool
 	// Unplaced says that some of the chain is only what its path would give, so that it may not have those viewers yet.
@@ -42,6 +45,20 @@ type Access struct {
 	Provisional bool
 	// Hidden says that the key may not read permissions. Only Held is then known.
 	Hidden bool
+}
+
+// HasHonestTimes reports whether one of the import's files lies on a file system whose times no program can set.
+func (t *Tree) HasHonestTimes(id string) bool {
+	name, _ := t.pathOf(id)
+	return IdentityAt(name) != ""
+}
+
+// SharedIdentity is FileIdentity for a share's file, whose status on disk doesn't tell of a change in that. Any other's is 0.
+func (t *Tree) SharedIdentity(id string) uint64 {
+	if t.shareOf(id) == nil {
+		return 0
+	}
+	return t.FileIdentity(id)
 }
 
 // FileIdentity returns what the record of one of the import's files keeps of its inode and birth, or 0.

@@ -57,34 +57,43 @@ func (x *textlessMatcher) takeCensus() census {
 	return c
 }
 
-// folderMoves pairs each folder with the new ones that have taken its files. An outer folder comes before those in it.
-func (x *textlessMatcher) folderMoves() []Carry {
-	if len(x.links)+len(x.sameFolders) == 0 {
-		return nil
-	}
-	c, pairs := x.takeCensus(), maps.Clone(x.sameFolders)
-	isVacated := func(folder string) bool { return !c.after[folder] || x.isOffDisk(folder) }
+// folderPairs pairs each folder with those that have its identity or number, and with the new ones that have taken its files.
+// It says which are the same.
+func (x *textlessMatcher) folderPairs(c census, isVacated func(folder string) bool) map[Move]bool {
+	pairs := maps.Clone(x.sameFolders)
 	for _, l := range x.links {
 		isTaken := l.is(succeeds) || slices.Contains(x.became[l.From], l.To)
 		// A file that may be a missing one speaks only for a folder that is missing too.
 		isSuspect := !l.isBequest && (l.reason == picketv1.Suspicion_REASON_MISSING_FILE || l.is(closes) && x.isOnOtherHost(l.From) && x.isTwin(l))
 		for _, pair := range x.above(l.Move) {
-			if !c.before[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From))) {
-				pairs[pair] = x.sameFolders[pair]
+			if _, hasNumber := x.sameFolders[pair]; hasNumber { // one of its files bears the number out
+				pairs[pair] = pairs[pair] || isTaken
+			} else if !c.before[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From))) {
+				pairs[pair] = false
 			}
 		}
 	}
+	return pairs
+}
+
+// folderMoves returns the carries of those pairs. An outer folder comes before those in it.
+func (x *textlessMatcher) folderMoves() []Carry {
+	if len(x.links)+len(x.sameFolders) == 0 {
+		return nil
+	}
+	c := x.takeCensus()
+	isVacated := func(folder string) bool { return !c.after[folder] || x.isOffDisk(folder) }
 	var moves []Carry
-	for pair, isSame := range pairs {
+	for pair, isSame := range x.folderPairs(c, isVacated) {
 		vacated := isVacated(pair.From)
-		if !isWithin(pair.From, pair.To) && (vacated || isSame || !isWithin(pair.To, pair.From)) {
+		if _, hasNumber := x.sameFolders[pair]; hasNumber || !isWithin(pair.From, pair.To) && (vacated || !isWithin(pair.To, pair.From)) {
 			isExact := isSame && x.isUnused(pair.To, c)
 			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isExact, Provisional: !isSame, Empty: !c.after[pair.To]})
 		}
 	}
 	moves = slices.DeleteFunc(append(moves, x.subfolderMoves(moves, c)...), func(carry Carry) bool {
 		isReleased := x.Verdicts[Move{"folder:" + carry.From, "folder:" + carry.To}] == picketv1.Verdict_VERDICT_RELEASE
-		return !isValidID(carry.From) || !isValidID(carry.To) || carry.Provisional && (isReleased || x.IsByPath(carry.From, carry.To))
+		return !isValidID(carry.From) || !isValidID(carry.To) || carry.Provisional && (isReleased || x.ownsWalls(carry.From, carry.To))
 	})
 	slices.SortFunc(moves, func(a, b Carry) int {
 		return cmp.Or(cmp.Compare(len(a.To), len(b.To)), cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From))
@@ -216,7 +225,7 @@ func (m *matcher) findLeftBehind(folderMoves []Carry) map[string]string {
 		return found
 	}
 	for id := range m.stored {
-		for folder := path.Dir(id); folder != "." && !m.gone[id]; folder = path.Dir(folder) {
+		for folder := path.Dir(id); folder != "." && !m.gone[id] && !m.isKept(id); folder = path.Dir(folder) {
 			if to := renamed[folder]; to != "" {
 				found[id] = to + id[len(folder):]
 			}

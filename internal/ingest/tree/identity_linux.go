@@ -14,8 +14,8 @@ var keepersOfBirths = []uint32{
 	unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsMagic, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC,
 }
 
-// identityAt returns the inode and the time of birth of a folder, or of a file with one name. It is "" if they can't be trusted.
-func identityAt(name string) string {
+// IdentityAt returns the inode and the time of birth of a folder, or of a file with one name. It is "" if they can't be trusted.
+func IdentityAt(name string) string {
 	var file unix.Statx_t
 	const wanted = unix.STATX_TYPE | unix.STATX_NLINK | unix.STATX_INO | unix.STATX_BTIME
 	if unix.Statx(unix.AT_FDCWD, name, unix.AT_SYMLINK_NOFOLLOW, wanted, &file) != nil || file.Mask&wanted != wanted {

@@ -2,4 +2,5 @@
 
 package tree
 
-func identityAt(string) string { return "" }
+// IdentityAt knows no identities on this system.
+func IdentityAt(string) string { return "" }

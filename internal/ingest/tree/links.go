@@ -137,7 +137,7 @@ func (m *matcher) derive(plan *Plan) error {
 		if isDropped {
 			continue
 		}
-		if l.is(closes) && (l.isSure || !m.IsByPath(l.From, l.To)) {
+		if l.is(closes) && (l.isSure || !m.ownsWalls(l.From, l.To)) {
 			plan.Moves = append(plan.Moves, m.carryOf(l))
 		}
 		if m.stored[l.From] == nil {

@@ -42,6 +42,9 @@ type outsideFile struct {
 }
 
 func (m *matcher) readOutside(id string) *outsideFile {
+	if share := m.shareOf(id); share != nil && share.Files[id].Copy == Erased {
+		return &outsideFile{traces: m.had(id), isStored: true}
+	}
 	if m.outside[id] == nil {
 		doc, isDamaged := m.decode(id)
 		f := &file{}
@@ -54,6 +57,9 @@ func (m *matcher) readOutside(id string) *outsideFile {
 
 // decode returns nil if a file is gone, has no text or is damaged.
 func (t *Tree) decode(id string) (doc *picketv1.Document, isDamaged bool) {
+	if share := t.shareOf(id); share != nil && share.Files[id].Copy != Copied {
+		return nil, share.MayHave(id)
+	}
 	name, _ := t.pathOf(id)
 	info, err := os.Stat(name)
 	if err != nil || !info.Mode().IsRegular() || t.isOffDisk(id) {

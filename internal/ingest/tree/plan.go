@@ -126,6 +126,7 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	if err := m.matchTexts(ctx); err != nil {
 		return nil, err
 	}
+	m.linkTwins()
 	x, err := m.readRegister(ctx)
 	if err != nil {
 		return nil, err
@@ -202,7 +203,7 @@ func (t *Tree) covering() func(id string) (scope, bool) {
 func (t *Tree) findGone() map[string]bool {
 	gone, scopeOf := map[string]bool{}, t.covering()
 	for id := range t.stored {
-		if t.hasText(id) || t.damaged[id] && !t.Has(id) {
+		if t.hasText(id) || t.isKept(id) {
 			continue
 		}
 		// A walk passes over hidden files, but one may have been imported by name.

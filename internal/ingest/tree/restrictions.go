@@ -2,6 +2,7 @@ package tree
 
 import (
 	"slices"
+	"strings"
 
 	"larkmoor.example/picket/internal/schema/traceset"
 )
@@ -12,7 +13,7 @@ import (
 // isStricter reports whether a file has a wall, level or expiry that another lacks. What the other has only provisionally
 // doesn't count, since one answer may take it away.
 func (m *matcher) isStricter(from, to string) bool {
-	return m.expiresSooner(from, to) || !m.IsByPath(from, to) && m.hasMoreWalls(from, to)
+	return m.expiresSooner(from, to) || !m.ownsWalls(from, to) && m.hasMoreWalls(from, to)
 }
 
 func (m *matcher) hasMoreWalls(from, to string) bool {
@@ -34,7 +35,7 @@ func (m *matcher) mayRestrict(from, to string) bool {
 	a := m.accessOf(from)
 	isPinned := slices.ContainsFunc(a.Pinned, func(object string) bool { return !slices.Contains(m.accessOf(to).Pinned, object) })
 	mayRegain := a.Excludes && !isSubset(m.viewersToCome(to), a.Viewers)
-	return m.isStricter(from, to) || a.Held || (isPinned || mayRegain || a.Hidden) && !m.IsByPath(from, to)
+	return m.isStricter(from, to) || a.Held || (isPinned || mayRegain || a.Hidden) && !m.ownsWalls(from, to)
 }
 
 // isRestricted is mayRestrict, and counts any retraction.
@@ -42,8 +43,16 @@ func (m *matcher) isRestricted(from, to string) bool {
 	return m.stored[from].GetHasRetractions() || m.mayRestrict(from, to)
 }
 
-// IsByPath reports whether the sources of both files own their access lists. A wall follows text into such a root from any other.
+// IsByPath reports whether the sources of both files own their access lists.
 func (t *Tree) IsByPath(from, to string) bool { return t.roots.isByPath(from) && t.roots.isByPath(to) }
+
+// ownsWalls reports whether walls stay behind when text moves. They follow it into a root by path from any other, and out of
+// a connected share: that says its own rules with gates, so its walls are people's.
+func (t *Tree) ownsWalls(from, to string) bool { return t.IsByPath(from, to) && !t.isConnected(from) }
+
+// commonAudiences is under how many different rules of shares a sentence must be served, to be open in any file of a share.
+// Each matter may have readers of its own, so that nothing else would show the firm's footer to be open in a new one.
+const commonAudiences = 3
 
 // witnessBatch is how many files' rules are read at once. The first few nearly always show that a common sentence is open.
 const witnessBatch = 32
@@ -52,6 +61,7 @@ const witnessBatch = 32
 // that it lacks serve the trace, and between them have all of its viewers. Those that skip picks don't count.
 func (m *matcher) isOpen(t traceset.Trace, to string, skip func(id string) bool) bool {
 	unserved, servers := m.viewersToCome(to), m.whereabouts[t].servers
+	gates, audiences := m.gatesToCome(to), map[string]bool{}
 	for size := witnessBatch; len(servers) > 0; size *= 4 {
 		batch := servers[:min(size, len(servers))]
 		servers = servers[len(batch):]
@@ -59,6 +69,12 @@ func (m *matcher) isOpen(t traceset.Trace, to string, skip func(id string) bool)
 		for _, id := range batch {
 			a := m.accessOf(id)
 			if id == to || skip != nil && skip(id) || a.Hidden || a.Unplaced && len(unserved) > 0 || m.isStricter(id, to) {
+				continue
+			}
+			if !isSubset(a.Gates, gates) {
+				if audiences[strings.Join(a.Gates, " ")] = true; len(audiences) >= commonAudiences && m.isConnected(to) {
+					return true
+				}
 				continue
 			}
 			if unserved = slices.DeleteFunc(unserved, func(viewer string) bool { return slices.Contains(a.Viewers, viewer) }); len(unserved) == 0 {
@@ -72,6 +88,14 @@ func (m *matcher) isOpen(t traceset.Trace, to string, skip func(id string) bool)
 // viewersToCome has those of a file's folder too, which it lacks while it is withheld or has no text.
 func (m *matcher) viewersToCome(id string) []string {
 	return slices.Concat(m.accessOf(id).Viewers, m.accessOfFolder(m.Parent(id)).Viewers)
+}
+
+// gatesToCome goes by the server, since a file also has its earlier gates until the import is done.
+func (m *matcher) gatesToCome(id string) []string {
+	if share := m.shareOf(id); share != nil {
+		return share.Files[id].Gates
+	}
+	return m.accessOf(id).Gates
 }
 
 // isSubset takes sorted lists.

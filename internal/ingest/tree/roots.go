@@ -273,9 +273,13 @@ func (t *Tree) changedRoots(ctx context.Context) (changes []*picketv1.SaveRootsR
 		if r.used && t.options.ByPath != nil {
 			r.byPath = *t.options.ByPath
 		}
-		if r.used && (r.recorded == nil || relocated || r.recorded.GetHost() != t.roots.host || r.recorded.GetByPath() != r.byPath) {
+		host := t.roots.host
+		if t.shareOf(r.name) != nil {
+			host = shareHost
+		}
+		if r.used && (r.recorded == nil || relocated || r.recorded.GetHost() != host || r.recorded.GetByPath() != r.byPath) {
 			changes = append(changes, &picketv1.SaveRootsRequest_Change{Expected: r.recorded, Root: &picketv1.Root{
-				Name: r.name, Path: []byte(r.path), TypedPath: []byte(r.typed), Host: t.roots.host, IsFile: r.isFile,
+				Name: r.name, Path: []byte(r.path), TypedPath: []byte(r.typed), Host: host, IsFile: r.isFile,
 				ByPath: r.byPath,
 			}})
 		}

@@ -108,7 +108,7 @@ func (m *matcher) byIdentity() map[uint64][]string {
 	return ids
 }
 
-// matchIdentities needn't ask whether a file has left: one with two names has no identity.
+// matchIdentities needn't ask whether a file has left, unless a share has it under both names. On a disk, such a file has no identity.
 func (m *matcher) matchIdentities() {
 	known := m.byIdentity()
 	if len(known) == 0 {
@@ -120,7 +120,7 @@ func (m *matcher) matchIdentities() {
 			continue // it is edited in place
 		}
 		for _, from := range besides(to, ids) {
-			if m.wasRenamed(from) {
+			if m.wasRenamed(from) || m.identityOf(from) == m.identityOf(to) {
 				continue
 			}
 			l := m.move(from, to)

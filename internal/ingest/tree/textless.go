@@ -35,7 +35,8 @@ type textlessMatcher struct {
 	left []string
 	// became has the files that each of those is taken to be now, and cameFrom is the reverse.
 	became, cameFrom map[string][]string
-	// sameFolders has the folders that have kept their identity under another id. newFolders has all that rule 4 finds, by old id.
+	// sameFolders has the folders that have kept their identity under another id, and as false those that have kept only their
+	// number. newFolders has all that rule 4 finds, by old id.
 	sameFolders map[Move]bool
 	// reusedFolders has the names that a folder has taken, and that another had last.
 	reusedFolders map[string]bool

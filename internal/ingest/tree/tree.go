@@ -49,6 +49,8 @@ type Options struct {
 	MaxRemovals *int
 	// ByPath, if set, says from now on whether the source of the import's roots owns their access lists.
 	ByPath *bool
+	// Share, if set, says that the one path is a copy of a connected share, whose name is As.
+	Share *Share
 	// Reader reads the files, also those of other imports. It may be nil.
 	Reader *source.Reader
 }
@@ -71,6 +73,8 @@ type Tree struct {
 	damaged map[string]bool
 	// stored has the records that have been read, of documents that are or may be files.
 	stored map[string]*picketv1.StoredDocument
+	// renamed is that of the share.
+	renamed map[uint64]uint64
 }
 
 // A scope is a file or folder that the import covers wholly.
@@ -109,6 +113,9 @@ func Open(
 	t := &Tree{
 		catalog: catalog, options: options, roots: newRoots(known),
 		files: map[string]*file{}, unsupported: map[string]string{}, stored: map[string]*picketv1.StoredDocument{},
+	}
+	if options.Share != nil {
+		t.renamed = options.Share.Renamed()
 	}
 	places := make([]place, len(paths))
 	for i, typed := range paths {
@@ -155,7 +162,7 @@ func (t *Tree) add(ctx context.Context, p place) error {
 		if err != nil {
 			return err
 		}
-		if f.ID = t.idOf(filepath.Join(p.real, below)); t.files[f.ID] == nil {
+		if f.ID = t.idOf(filepath.Join(p.real, below)); t.files[f.ID] == nil && t.isImported(f) {
 			t.files[f.ID], t.Files = &file{path: f.Path, modified: f.Modified}, append(t.Files, f)
 		}
 	}
@@ -164,7 +171,7 @@ func (t *Tree) add(ctx context.Context, p place) error {
 			t.unsupported[t.idOf(filepath.Join(p.real, below))] = name
 		}
 	}
-	if len(files) == 0 && !t.holdsAny(t.idOf(p.real)) {
+	if len(files) == 0 && t.options.Share == nil && !t.holdsAny(t.idOf(p.real)) {
 		if unread, _ := source.NameUnread(t.Others); len(unread) > 0 {
 			return fmt.Errorf("%s holds no text, Markdown, PDF, Office, HTML or e-mail files; %s", p.given, strings.Join(unread, "; "))
 		}
@@ -214,8 +221,10 @@ func (t *Tree) list(ctx context.Context, r *root) error {
 	}
 	docs, err := t.catalog.List(ctx, r.name+"/")
 	t.keep(docs)
-	for _, doc := range docs {
-		r.spellings.add(doc.GetId())
+	if t.shareOf(r.name) == nil { // a share's rules go by its own spelling, so an id in another form moves
+		for _, doc := range docs {
+			r.spellings.add(doc.GetId())
+		}
 	}
 	r.listed = true
 	return err
@@ -248,7 +257,7 @@ func (t *Tree) describe(ctx context.Context, ids []string, makeSketches bool) er
 func (t *Tree) keep(docs []*picketv1.StoredDocument) {
 	for _, doc := range docs {
 		if doc.GetOrigin() == picketv1.Origin_ORIGIN_FILE || isUnclaimed(doc) {
-			t.stored[doc.GetId()] = doc
+			t.stored[doc.GetId()] = t.withServersIdentity(doc)
 		}
 	}
 }
@@ -321,6 +330,10 @@ func (t *Tree) hasText(id string) bool { return t.files[id] != nil && t.files[id
 // isOffDisk reports whether a document's file is known to be gone from this machine. So it is if a link stands for it,
 // or for a folder of its root, since a walk follows none. The root may be a link, unless that leads into another.
 func (t *Tree) isOffDisk(id string) bool {
+	if share := t.shareOf(id); share != nil {
+		_, isFolder := share.Folders[id]
+		return !isFolder && !share.MayHave(id)
+	}
 	name, isLocal := t.pathOf(id)
 	if !isLocal {
 		return false
@@ -335,4 +348,4 @@ func (t *Tree) isOffDisk(id string) bool {
 }
 
 // WasImported reports whether the cluster has documents from the paths, even if their files now hold no text.
-func (t *Tree) WasImported() bool { return len(t.stored) > 0 }
+func (t *Tree) WasImported() bool { return len(t.stored) > 0 || t.options.Share != nil }

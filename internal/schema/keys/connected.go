@@ -39,3 +39,22 @@ func IsGate(share string, relation Relation, group string) bool {
 	isAnyOf := strings.HasPrefix(rest, ":any:")
 	return isOwn && (relation == Requires && (rest == "" || isAnyOf) || relation == Blocked && isAnyOf)
 }
+
+// ShareOf returns the name that the share of a file or folder has, if it is in one. It takes "doc:ID" or "folder:ID".
+func ShareOf(object string) string {
+	_, id, _ := strings.Cut(object, ":")
+	root, _, _ := strings.Cut(id, "/")
+	return root
+}
+
+// GateMeaning is equal for the gates of any shares that keep out the same people. It is empty for a lease.
+func GateMeaning(relation Relation, group string) string {
+	_, members, isAnyOf := strings.Cut(group, ":any:")
+	switch {
+	case !isAnyOf:
+		return ""
+	case relation == Blocked:
+		return "-" + members
+	}
+	return "+" + members
+}

@@ -74,7 +74,7 @@ func (w *writer) copyForGood(c *picketv1.CopyRestrictions, heard hearing, source
 	if w.err != nil {
 		return false
 	}
-	r.own, r.hearing = w.withoutGuessedGrants(c, r.own), heard
+	r.own, r.hearing = w.withoutGuessedGrants(c, w.withoutGates(c, r.own)), heard
 	switch {
 	case w.protocol3:
 	case departs(c) && !w.links.reused[c.From]: // a repeat, so the old id's parent may be the other file's by now
@@ -86,6 +86,7 @@ func (w *writer) copyForGood(c *picketv1.CopyRestrictions, heard hearing, source
 		r.folder = nil // until the new id is in its folder, nobody can tell what it lacks there
 	}
 	changed = w.carry(r, c.To, source)
+	w.gateByPath(c)
 	changed = !c.Strict && w.withholdIfRevoked(c, r, source) || changed
 	return !w.protocol3 && isUser(c.From) && w.carryClearance(c.From, c.To) || changed
 }
@@ -169,7 +170,7 @@ func (w *writer) carry(r restrictions, to, source string) (changed bool) {
 		changed = w.restrictAll(key, s) || changed
 	}
 	if r.folder != nil { // the name is treated as if it had left that folder for its own
-		lost := w.restrictionsLost(to, r.folder, w.folderOf(to))
+		lost := w.withoutFoldersGates(w.copying, w.restrictionsLost(to, r.folder, w.folderOf(to)))
 		w.noteUnknownLevel(to)
 		w.keep(to, lost, source)
 		w.keepFromOthers(to, w.othersFolderLeft(to, r.folder, w.folderOf(to)), w.folderOf(to), "", source)

@@ -78,20 +78,13 @@ func errConnectors(f keys.Fact) error {
 	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "only picket connect may open %q; %s", r.Object+" "+r.Relation+" "+r.Subject, remedy)
 }
 
-// shareOf returns the name that a file's or folder's share has, if it is in one.
-func shareOf(object string) string {
-	_, id, _ := strings.Cut(object, ":")
-	root, _, _ := strings.Cut(id, "/")
-	return root
-}
-
 func folderByPath(object string) string {
 	_, id, _ := strings.Cut(object, ":")
 	return "folder:" + path.Dir(id)
 }
 
 func (w *writer) isGate(object string, relation keys.Relation, group string) bool {
-	share := shareOf(object)
+	share := keys.ShareOf(object)
 	if !keys.IsGate(share, relation, group) || !w.guardsConnectors() {
 		return false
 	}
@@ -122,17 +115,21 @@ func (w *writer) spareConnected(before, after *slot) *slot {
 // keepGates gives a share's file or folder the gates of the folders that somebody has taken it out of, whatever their scopes.
 // It gets all of them, since a folder that is not the share's may leave in turn. The share's own import places by path.
 func (w *writer) keepGates(object string, from, to *folder, source string) {
-	share := shareOf(object)
+	share := keys.ShareOf(object)
 	isOwnImport := (source == share || source == keys.FolderSource) && !w.req.Lift && (to == nil || to.name == folderByPath(object))
 	if from == nil || from == to || isOwnImport || !w.guardsConnectors() || !w.known(keys.ConnectGroupPrefix+share) {
 		return
 	}
 	for left := range w.tree.chain(from) {
-		for _, relation := range []keys.Relation{keys.Requires, keys.Blocked} {
-			for _, group := range w.targets(left.name, relation) {
-				if w.isGate(object, relation, group) {
-					w.putGate(w.load(keys.FactKey(object, relation, group)))
-				}
+		w.copyGates(left.name, object)
+	}
+}
+
+func (w *writer) copyGates(folder, object string) {
+	for _, relation := range []keys.Relation{keys.Requires, keys.Blocked} {
+		for _, group := range w.targets(folder, relation) {
+			if w.isGate(object, relation, group) {
+				w.putGate(w.load(keys.FactKey(object, relation, group)))
 			}
 		}
 	}

@@ -24,7 +24,7 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 	w.notePin(after.key)
 	w.noteDropped(before, after, e)
 	w.followClaims(before, after, e)
-	if w.links.repeating || e.lift || after.isTempWall() {
+	if w.links.repeating || e.lift || after.isTempWall() || w.staysBehind(after.fact.Name(), after.fact.Relation, string(after.fact.Target)) {
 		return false
 	}
 	w.links.repeating = true

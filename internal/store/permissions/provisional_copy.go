@@ -69,7 +69,7 @@ func (w *writer) copyProvisionally(c *picketv1.CopyRestrictions) (changed bool) 
 		}
 	}
 	old := w.restrictionsOf(c.From)
-	for _, s := range old.own {
+	for _, s := range w.withoutGates(c, old.own) {
 		if isDocument(c.To) || s.fact.Restricts() {
 			add(s.keyAt(c.To), s.asRestriction())
 			changed = w.passOn(s, hop) || changed
@@ -113,7 +113,7 @@ func (s *slot) asRestriction() *wire.Restriction {
 
 // restrictAsIfIn gives an object the walls and level that it would have in a folder, and lacks in its own.
 func (w *writer) restrictAsIfIn(object string, in *folder, paths provisional.Paths) (changed bool) {
-	lost := w.restrictionsLost(object, in, w.folderOf(object))
+	lost := w.withoutFoldersGates(&picketv1.CopyRestrictions{Provisional: true}, w.restrictionsLost(object, in, w.folderOf(object)))
 	add := func(key []byte, r *wire.Restriction) {
 		changed = w.restrict(key, provisional.With(r, provisional.Paths(r.Paths).Along(paths))) || changed
 	}

@@ -1,38 +1,39 @@
 package filetree
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
+	"github.com/zeebo/xxh3"
+
+	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/ingest/tree"
 )
 
-// A localCopy has the server's files on this machine, for the importer. That reads a file more than once, fails if one changes
-// meanwhile, and follows a file or folder by its inode. So what is renamed at the server is renamed here.
-//
-// Its records name inodes and no paths, so they hold wherever a kill has left the files.
+// A localCopy has the server's files on this machine, for the importer. That reads a file more than once, and fails if one
+// changes meanwhile. It is only a cache: a file counts if it has the hash of its record, and a record only for the path, stamp and
+// rules that its bytes were read under. So the copy may be lost, old or damaged. It is safe for concurrent use.
 type localCopy struct {
 	dir string
-	// found has what lies in the folders files and aside, by its path from dir.
-	found map[string]localFile
-	// retracted has the paths whose documents are retracted whole, as every purged one is. Their files are kept empty.
-	retracted map[string]bool
 
 	mu      sync.Mutex
 	state   copyState
 	isDirty bool
 	savedAt time.Time
+	// isInUse says that an import is reading the files.
+	isInUse bool
 }
 
 const (
@@ -40,55 +41,60 @@ const (
 	// asideFolder has what is on its way to a place.
 	asideFolder = "aside"
 	stateFile   = "copy.json"
-	stateFormat = 1
+	stateFormat = 2
 )
 
 // copyState is a stored format. If it can't be read, every file is fetched again.
 type copyState struct {
 	Format int
-	// Records is by the entries' identities.
-	Records map[string]record
-	// Fetches counts the files that have been written, since one may keep its size and date.
-	Fetches uint64
+	// Files is by path.
+	Files map[string]record
 	// Import is the last, or nil.
 	Import *imported
+	// Former is that of tree.Share, until an import has given the cluster the server's identities.
+	Former map[string]string `json:",omitempty"`
 }
 
 type record struct {
-	Inode uint64
-	Stamp Stamp
+	// Number, Stamp and Gates are the entry's, as the walk before the reading had it.
+	Number string
+	Stamp  Stamp
+	Gates  uint64
+	// Hash is that of the bytes. Status is that of the local file when it was last found to have them.
+	Hash   []byte
+	Status uint64
+	Fate   fate
 }
 
-type localFile struct {
-	inode          uint64
-	isDir          bool
-	size, modified int64
-}
+// A fate says what the cluster has made of a record's bytes.
+type fate uint8
 
-func describe(info fs.FileInfo) localFile {
-	return localFile{info.Sys().(*syscall.Stat_t).Ino, info.IsDir(), info.Size(), info.ModTime().UnixNano()}
-}
-
-// matches guards against an inode that has been used again, and a write that was cut short. A file that was erased matches.
-func (r record) matches(f localFile, isDir bool) bool {
-	return r.Inode == f.inode && isDir == f.isDir && (isDir || (r.Stamp.Size == f.size || f.size == 0) && r.Stamp.Modified == f.modified)
-}
+const (
+	// unknown may be any of the others.
+	unknown fate = iota
+	// newer bytes have replaced those that were imported.
+	newer
+	loaded
+	// erased bytes are loaded, and have left the copy, since their document is retracted whole.
+	erased
+)
 
 func openCopy(dir string) (*localCopy, error) {
 	c := &localCopy{dir: dir, savedAt: time.Now()}
 	stored, err := os.ReadFile(c.at(stateFile))
-	if err != nil || json.Unmarshal(stored, &c.state) != nil || c.state.Format != stateFormat || c.state.Records == nil {
-		c.state = copyState{Format: stateFormat, Records: map[string]record{}}
+	if err != nil || json.Unmarshal(stored, &c.state) != nil || c.state.Format != stateFormat || c.state.Files == nil {
+		c.state = copyState{Format: stateFormat, Files: map[string]record{}, Former: formerIdentities(stored, c.at(filesFolder))}
+		c.isDirty = true
 	}
-	if _, err := os.Stat(c.at(filesFolder)); err != nil {
-		c.state.Import = nil
+	if err := errors.Join(os.MkdirAll(c.at(filesFolder), 0o700), os.MkdirAll(c.at(asideFolder), 0o700)); err != nil {
+		return nil, err
 	}
-	return c, errors.Join(os.MkdirAll(c.at(filesFolder), 0o700), os.MkdirAll(c.at(asideFolder), 0o700))
+	return c, c.save()
 }
 
 func (c *localCopy) at(name string) string { return filepath.Join(c.dir, name) }
 
-func placeOf(name string) string { return filesFolder + "/" + name }
+func (c *localCopy) placeOf(name string) string { return filepath.Join(c.dir, filesFolder, name) }
 
 func (c *localCopy) save() error {
 	c.mu.Lock()
@@ -106,195 +112,170 @@ func (c *localCopy) saveLocked() error {
 	return err
 }
 
-// note records that an entry lies in its place. A kill forgets a few seconds of these.
-func (c *localCopy) note(name string, e *Entry, f localFile) error {
+// records returns a copy of them all.
+func (c *localCopy) records() map[string]record {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.state.Files)
+}
+
+// note records a file. A kill forgets a few seconds of these.
+func (c *localCopy) note(name string, r record) error {
 	const savedEvery = 3 * time.Second
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.found[placeOf(name)] = f
-	if r := (record{f.inode, e.Stamp}); c.state.Records[e.Identity] != r {
-		c.state.Records[e.Identity], c.isDirty = r, true
-	}
-	if time.Since(c.savedAt) < savedEvery {
+	if c.state.Files[name], c.isDirty = r, true; time.Since(c.savedAt) < savedEvery {
 		return nil
 	}
 	return c.saveLocked()
 }
 
-func (c *localCopy) scan() error {
-	c.found = make(map[string]localFile, len(c.found))
-	for _, top := range []string{filesFolder, asideFolder} {
-		err := fs.WalkDir(os.DirFS(c.dir), top, func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || name == top {
-				return err
-			}
-			info, err := entry.Info()
-			if err == nil {
-				c.found[name] = describe(info)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+// isReadFor reports whether the bytes were read under all that a first walk says of a file. A tool may keep a file's size and
+// date, and Samba then tells of no write. So no new path or rule is trusted with old bytes.
+func (r record) isReadFor(e *Entry) bool {
+	return r.hasBytesOf(e) && r.Stamp.Setting == e.Stamp.Setting && r.Gates == gates(e.Rule.Gates).hash()
 }
 
-// has reports whether a file's place has the bytes that an entry stands for, or needn't have them.
-// So a file that was erased is fetched again if it moves, and the import can carry its retraction.
-func (c *localCopy) has(name string, e *Entry) bool {
-	r, isKnown := c.state.Records[e.Identity]
-	f := c.found[placeOf(name)]
-	return isKnown && r.matches(f, false) && r.Stamp.hasBytesOf(e.Stamp) && (f.size == r.Stamp.Size || c.retracted[name])
+// hasBytesOf reports whether a walk after the reading has seen no other file, and no write.
+func (r record) hasBytesOf(e *Entry) bool {
+	return r.Hash != nil && r.Number == e.Number && r.Stamp.showsNoWrite(e.Stamp)
 }
 
-// erase empties the files of the retracted documents. Each keeps its inode and date, by which it is still known.
-func (c *localCopy) erase(retracted map[string]bool) error {
-	c.retracted = retracted
-	for name := range retracted {
-		f, place := c.found[placeOf(name)], c.at(placeOf(name))
-		if f.isDir || f.size == 0 {
+// isOutdatedBy reports whether a file is known to have other text than its document.
+func (r record) isOutdatedBy(e *Entry) bool {
+	return r.Hash != nil && (r.Fate == newer || !r.Stamp.isAsLong(e.Stamp))
+}
+
+// statusOf changes with every write, and no program can put it back.
+func statusOf(info fs.FileInfo) uint64 {
+	status := source.StatusOf(info)
+	return xxh3.HashString(fmt.Sprint(status.Device, status.Inode, status.Changed.UnixNano(), info.Size(), info.ModTime().UnixNano()))
+}
+
+// tidy deletes all but the files that the server may still have, and forgets those that lack their records' bytes.
+// An erased file's record lasts as long as its document is retracted.
+func (c *localCopy) tidy(mayHave func(name string) bool, retracted map[string]bool) error {
+	records, sound, folders := c.records(), map[string]record{}, map[string]bool{}
+	for name, r := range records {
+		if !mayHave(name) {
+			delete(records, name)
 			continue
 		}
-		if err := errors.Join(os.Truncate(place, 0), os.Chtimes(place, time.Time{}, time.Unix(0, f.modified))); err != nil {
+		if r.Fate == erased && retracted[name] {
+			sound[name] = r
+		}
+		for folder := path.Dir(name); !folders[folder]; folder = path.Dir(folder) {
+			folders[folder] = true
+		}
+	}
+	err := fs.WalkDir(os.DirFS(c.at(filesFolder)), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || name == "." || entry.IsDir() && folders[name] {
 			return err
 		}
-		f.size = 0
-		c.found[placeOf(name)] = f
+		if r, isSound := c.check(name, entry, records[name]); isSound {
+			sound[name] = r
+			return nil
+		}
+		if err := os.RemoveAll(c.placeOf(name)); err != nil || !entry.IsDir() {
+			return err
+		}
+		return fs.SkipDir
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isSame := func(a, b record) bool { return a.Status == b.Status && a.Fate == b.Fate }
+	c.isDirty = c.isDirty || !maps.EqualFunc(sound, c.state.Files, isSame)
+	c.state.Files = sound
+	return errors.Join(os.RemoveAll(c.at(asideFolder)), os.Mkdir(c.at(asideFolder), 0o700))
 }
 
-// files returns the paths that an import would find.
-func (c *localCopy) files() map[string]bool {
-	names := make(map[string]bool, len(c.found))
-	for place, f := range c.found {
-		if name, ok := strings.CutPrefix(place, placeOf("")); ok && !f.isDir {
-			names[name] = true
+// check reads a file only if something has touched it, such as a restore.
+func (c *localCopy) check(name string, entry fs.DirEntry, r record) (_ record, isSound bool) {
+	info, err := entry.Info()
+	if err != nil || r.Hash == nil || r.Fate == erased || !info.Mode().IsRegular() {
+		return r, false
+	} else if statusOf(info) == r.Status {
+		return r, true
+	}
+	file, err := os.Open(c.placeOf(name))
+	if err != nil {
+		return r, false
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, file); err != nil || string(hash.Sum(nil)) != string(r.Hash) {
+		return r, false
+	}
+	r.Status, err = c.date(name, r.Stamp)
+	return r, err == nil
+}
+
+// date gives a file the server's date, and returns its status.
+func (c *localCopy) date(name string, s Stamp) (status uint64, _ error) {
+	info, err := os.Lstat(c.placeOf(name))
+	if err == nil && info.ModTime().UnixNano() != s.Modified {
+		if err = os.Chtimes(c.placeOf(name), time.Time{}, time.Unix(0, s.Modified)); err == nil {
+			info, err = os.Lstat(c.placeOf(name))
 		}
 	}
-	return names
-}
-
-// arrange renames what the server has renamed, and makes the new folders. It returns how many things have moved.
-func (c *localCopy) arrange(l listing) (moved int, err error) {
-	if err := c.scan(); err != nil {
+	if err != nil {
 		return 0, err
 	}
-	names := slices.Sorted(maps.Keys(l))
-	for _, isDir := range []bool{true, false} {
-		ofKind := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return l[name].IsDir != isDir || l[name].Refused != "" })
-		n, err := c.move(l, ofKind)
-		if moved += n; err == nil && n > 0 {
-			err = c.scan()
-		}
-		if err != nil {
-			return moved, err
-		}
-	}
-	return moved, nil
+	return statusOf(info), nil
 }
 
-// move takes paths in order, of only files or only folders. All leave before any arrives, since two may have swapped.
-func (c *localCopy) move(l listing, names []string) (moved int, _ error) {
-	places := make(map[uint64]string, len(c.found))
-	for place, f := range c.found {
-		places[f.inode] = place
-	}
-	leaving := map[string]string{}
-	for _, name := range names {
-		r := c.state.Records[l[name].Identity]
-		if from, ok := places[r.Inode]; ok && from != placeOf(name) && r.Stamp.isOf(l[name].Stamp) && r.matches(c.found[from], l[name].IsDir) {
-			leaving[from] = name
+// erase deletes the files of the documents that are retracted whole, as every purged one is. Bytes that no import has seen
+// stay for one, which carries the retraction to them.
+func (c *localCopy) erase(retracted map[string]bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	anyErased := false
+	for name := range retracted {
+		r := c.state.Files[name]
+		if r.Fate != loaded || c.isInUse {
+			continue
 		}
-	}
-	arriving := map[string]string{}
-	for _, from := range slices.Backward(slices.Sorted(maps.Keys(leaving))) {
-		aside, err := c.putAside(from)
-		if err != nil {
-			return moved, err
-		}
-		arriving[leaving[from]] = aside
-		moved++
-	}
-	for _, name := range names {
-		if aside, isArriving := arriving[name]; isArriving {
-			if _, err := c.putAside(placeOf(name)); err != nil {
-				return moved, err
-			}
-			if err := errors.Join(os.MkdirAll(c.at(path.Dir(placeOf(name))), 0o700), os.Rename(c.at(aside), c.at(placeOf(name)))); err != nil {
-				return moved, err
-			}
-		}
-		if l[name].IsDir {
-			if err := c.makeFolder(name, l[name]); err != nil {
-				return moved, err
-			}
-		}
-	}
-	return moved, nil
-}
-
-// putAside clears a place, and returns where its occupant is now, if it had one.
-func (c *localCopy) putAside(place string) (string, error) {
-	info, err := os.Lstat(c.at(place))
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	} else if err != nil {
-		return "", err
-	}
-	aside := fmt.Sprint(asideFolder, "/", describe(info).inode)
-	if aside == place {
-		return aside, nil
-	}
-	return aside, os.Rename(c.at(place), c.at(aside))
-}
-
-func (c *localCopy) makeFolder(name string, e *Entry) error {
-	place := c.at(placeOf(name))
-	info, err := os.Lstat(place)
-	if err != nil || !info.IsDir() {
-		if _, err := c.putAside(placeOf(name)); err != nil {
+		if err := os.Remove(c.placeOf(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := os.Mkdir(place, 0o700); err != nil {
-			return err
-		}
-		if info, err = os.Lstat(place); err != nil {
-			return err
-		}
+		r.Fate = erased
+		c.state.Files[name], c.isDirty, anyErased = r, true, true
 	}
-	return c.note(name, e, describe(info))
+	if !anyErased {
+		return nil
+	}
+	return c.saveLocked()
 }
 
-// gone returns the places of the files and folders that the server no longer has, in order.
-func (c *localCopy) gone(l listing) (places []string) {
-	for place, f := range c.found {
-		name, ok := strings.CutPrefix(place, placeOf(""))
-		if e := l[name]; ok && (e == nil || e.IsDir != f.isDir) && !l.isRefused(name) {
-			places = append(places, place)
-		}
+// use keeps erase from the files for as long as some work takes.
+func (c *localCopy) use(work func() error) error {
+	set := func(isInUse bool) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.isInUse = isInUse
 	}
-	slices.Sort(places)
-	return places
+	set(true)
+	defer set(false)
+	return work()
 }
 
-// remove deletes some places, whatever has been left aside, and the records of all that is not there.
-func (c *localCopy) remove(places []string) error {
-	for _, place := range places {
-		if err := os.RemoveAll(c.at(place)); err != nil {
-			return err
+// noteImport takes an import that has ended, and the share that it was given, whose ids begin with root.
+func (c *localCopy) noteImport(last *imported, root string, share *tree.Share) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isWhole := true
+	for id, f := range share.Files {
+		name := strings.TrimPrefix(id, root+"/")
+		if r := c.state.Files[name]; f.Copy == tree.Copied {
+			r.Fate = loaded
+			c.state.Files[name] = r
 		}
-		delete(c.found, place)
+		isWhole = isWhole && f.Copy != tree.Unread
 	}
-	inodes := make(map[uint64]bool, len(c.found))
-	for place, f := range c.found {
-		inodes[f.inode] = strings.HasPrefix(place, filesFolder)
+	if c.state.Import, c.isDirty = last, true; isWhole && len(share.Unlisted) == 0 {
+		c.state.Former = nil
 	}
-	before := len(c.state.Records)
-	maps.DeleteFunc(c.state.Records, func(_ string, r record) bool { return !inodes[r.Inode] })
-	c.isDirty = c.isDirty || len(c.state.Records) < before
-	// An inode that is used again must find no record.
-	return errors.Join(c.save(), os.RemoveAll(c.at(asideFolder)), os.Mkdir(c.at(asideFolder), 0o700))
 }

@@ -2,86 +2,41 @@ package filetree
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
-	"path"
+	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 const fetchers = 8
 
-// follow brings the copy up to a listing, as far as the files can be read.
-func (p *pass) follow(ctx context.Context, l listing) (err error) {
-	c := p.copy
-	if p.moved, err = c.arrange(l); err != nil {
-		return err
+// follow brings the copy up to the first walk, as far as the files can be read.
+func (p *pass) follow(ctx context.Context) error {
+	l := p.walks[0]
+	p.mu.Lock()
+	share, retracted := p.survey().Share, p.view.retracted
+	p.mu.Unlock()
+	mayHave := func(name string) bool {
+		return share.MayHave(p.idOf(name)) && (l[name] == nil || !l[name].IsDir) && !l.isBelowFile(name)
 	}
-	var lacking []string
-	for _, name := range slices.Sorted(maps.Keys(l)) {
-		switch e := l.file(name); {
-		case e == nil:
-		case !c.has(name, e):
-			lacking = append(lacking, name)
-		default:
-			err = errors.Join(err, c.note(name, e, c.found[placeOf(name)]))
+	return p.copy.use(func() error {
+		if err := p.copy.tidy(mayHave, retracted); err != nil {
+			return err
 		}
-	}
-	gone := c.gone(l)
-	if problem := p.guard(l, gone, lacking); problem != "" {
-		p.report.Problems, p.isPartial, gone = append(p.report.Problems, problem), true, nil
-	}
-	p.removed = len(gone)
-	if err := errors.Join(err, c.remove(gone)); err != nil {
-		return err
-	}
-	return errors.Join(p.fetchAll(ctx, l, lacking), c.save())
-}
-
-// fewFiles may always go at once, as long as some stay.
-const fewFiles = 10
-
-// guard describes removals that look like a disk that isn't mounted, or returns "".
-func (p *pass) guard(l listing, gone, lacking []string) string {
-	held, lost, added := p.copy.files(), map[string]int{}, 0
-	for _, place := range gone {
-		for name := strings.TrimPrefix(place, placeOf("")); !p.copy.found[place].isDir && name != "."; {
-			name = path.Dir(name)
-			lost[name]++
-		}
-	}
-	for _, name := range lacking {
-		if !held[name] {
-			added++
-		}
-	}
-	isFilled := map[string]bool{}
-	for name := range l {
-		isFilled[path.Dir(name)] = true
-	}
-	var cause string
-	switch all := lost["."]; {
-	case all == 0 || p.MaxRemovals != nil && all <= *p.MaxRemovals:
-		return ""
-	case p.MaxRemovals != nil, all == len(held) && added == 0, all-added > max(fewFiles, len(held)/4):
-		cause = fmt.Sprintf("%d of %d files are gone", all, len(held))
-	}
-	for _, folder := range slices.Sorted(maps.Keys(lost)) {
-		if cause == "" && lost[folder] >= fewFiles && l[folder] != nil && !isFilled[folder] {
-			cause = fmt.Sprintf("%s is there, but empty", path.Join(p.Name, folder))
-		}
-	}
-	if cause == "" {
-		return ""
-	}
-	return fmt.Sprintf("%s; is a disk not mounted? The missing files are closed, and not deleted. If they are really gone, pass --max-removals %d", cause, lost["."])
+		records := p.copy.records()
+		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(l)), func(name string) bool {
+			e := l.file(name)
+			return e == nil || records[name].isReadFor(e)
+		})
+		return errors.Join(p.fetchAll(ctx, l, lacking), p.copy.save())
+	})
 }
 
 func (p *pass) fetchAll(ctx context.Context, l listing, names []string) error {
@@ -127,42 +82,26 @@ func (c *localCopy) fetch(ctx context.Context, reader Reader, name string, e *En
 	}
 	defer os.Remove(arriving.Name()) //nolint:errcheck // the next pass clears the folder
 	defer arriving.Close()
-	if err := reader.Read(ctx, e, arriving); err != nil {
+	hash := sha256.New()
+	if err := reader.Read(ctx, e, io.MultiWriter(arriving, hash)); err != nil {
 		return err
 	}
 	c.mu.Lock()
-	there, isThere := c.found[placeOf(name)]
-	r := c.state.Records[e.Identity]
-	isEdit := isThere && r.matches(there, false) && r.Stamp.isOf(e.Stamp)
-	c.state.Fetches++
+	was := c.state.Files[name]
 	c.mu.Unlock()
-	place := c.at(placeOf(name))
-	if isEdit { // the file keeps its inode, in case it has moved too
-		err = overwrite(place, arriving)
-	} else {
-		err = errors.Join(arriving.Sync(), os.RemoveAll(place), os.Rename(arriving.Name(), place))
+	r := record{Number: e.Number, Stamp: e.Stamp, Gates: gates(e.Rule.Gates).hash(), Hash: hash.Sum(nil), Fate: min(was.Fate, loaded)}
+	isSame := string(r.Hash) == string(was.Hash)
+	if !isSame && was.Hash != nil {
+		r.Fate = newer
 	}
-	if err != nil {
+	if !isSame || was.Fate == erased {
+		place := c.placeOf(name)
+		if err := errors.Join(arriving.Sync(), os.MkdirAll(filepath.Dir(place), 0o700), os.RemoveAll(place), os.Rename(arriving.Name(), place)); err != nil {
+			return err
+		}
+	}
+	if r.Status, err = c.date(name, e.Stamp); err != nil {
 		return err
 	}
-	if err := os.Chtimes(place, time.Time{}, time.Unix(0, e.Stamp.Modified)); err != nil {
-		return err
-	}
-	info, err := os.Lstat(place)
-	if err != nil {
-		return err
-	}
-	return c.note(name, e, describe(info))
-}
-
-func overwrite(name string, from *os.File) error {
-	if _, err := from.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	to, err := os.Create(name)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(to, from)
-	return errors.Join(err, to.Sync(), to.Close())
+	return c.note(name, r)
 }

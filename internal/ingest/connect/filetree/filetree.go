@@ -2,32 +2,32 @@
 //
 // A pass has these steps. Until the last, gates only go up, so a kill at any point leaves nothing too open.
 //
-//  1. Walk the server, and put up the gates that its rules call for (gates.go), the first of them on the way (walk.go).
+//  1. Walk the server.
 //  2. Bring a local copy up to date (copy.go, fetch.go).
-//  3. Wait until the directories have been read anew, and walk again. Put up what the rules call for now, and shut each file
-//     that isn't in both walks as it is in the copy.
-//  4. Import the copy, by path. That carries retractions, holds and people's walls to wherever text has moved.
+//  3. Wait until the directories have been read anew, and walk again. Shut each file that isn't in both walks as it is in the copy.
+//  4. Import the others, with the server's identities (survey.go). That carries people's restrictions to wherever a file or its text has moved.
 //  5. Take down the gates that neither walk calls for.
 //
 // So text is served only under rules that were read after it, and under those that held between two sights of its stamp.
-// While steps 2 to 4 run, further walks put up gates, so that no closing waits for a large file, a directory or a converter.
 // If nothing has changed, a pass is step 1 alone.
+//
+// One loop makes those walks, and further ones beside every step (walk.go). It puts up the gates that the rules call for (gates.go),
+// and shuts what is gone or outdated. So no closing waits for a large file, a directory, a converter or the index.
 package filetree
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	rpc "connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/ingest/connect"
 	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/ingest/source"
@@ -40,14 +40,17 @@ type Source struct {
 	options importer.Options
 	kinds   *source.Reader
 	copy    *localCopy
+	// mu guards the next five. Whoever writes gates holds it from reading them until the write has ended.
+	mu sync.Mutex
 	// latest is the last walk, and view the last sight of the cluster. Until a pass has its own, they are the pass before's.
 	latest listing
 	view   *view
 	// passedOver counts, by their endings, the files that the latest walk has not wanted.
 	passedOver map[string]int
-	// written counts a pass's changes of rules, and token covers them.
+	// written counts a pass's changes of rules, and token covers those that open.
 	written int
 	token   string
+
 	// reclaimAt is when an import next looks for walls to reclaim, even if nothing has moved.
 	reclaimAt time.Time
 	// hasRefilled is set by refill.
@@ -85,9 +88,15 @@ type pass struct {
 	report connect.Report
 	// walks is those of steps 1 and 3.
 	walks []listing
+	// asked is where the loop hears that one of those is wanted.
+	asked chan chan<- sight
+	// leavers has the files that were served before an import, whose gates may be spare. mu guards it.
+	leavers map[string]bool
 	// unread says why some files could not be fetched.
 	unread                  map[string]Unreadable
 	fetched, moved, removed int
+	// problem is that of the last survey.
+	problem string
 	// isPartial says that some of the server seems to be missing, or that a folder's listing broke off.
 	isPartial bool
 }
@@ -95,15 +104,29 @@ type pass struct {
 // Pass implements connect.Source.
 func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
 	s.written, s.token = 0, ""
-	p := &pass{Source: s, unread: map[string]Unreadable{}}
-	if err := p.run(ctx); err != nil {
-		if rpc.CodeOf(err) == rpc.CodePermissionDenied {
-			err = fmt.Errorf("%w; %w", err, errScopes)
-		}
-		return nil, err
+	p := &pass{Source: s, unread: map[string]Unreadable{}, asked: make(chan chan<- sight)}
+	running, stop := context.WithCancel(ctx)
+	watched := make(chan error)
+	go func() {
+		err := p.watch(ctx, running)
+		stop()
+		watched <- err
+	}()
+	err := p.run(running)
+	hasRun := err == nil
+	if hasRun {
+		err = p.describe(running)
 	}
-	err := p.describe(ctx)
-	if p.isPartial {
+	isRefused := running.Err() != nil && ctx.Err() == nil
+	stop()
+	if last := <-watched; isRefused {
+		return nil, last
+	} else if err = errors.Join(err, last); rpc.CodeOf(err) == rpc.CodePermissionDenied {
+		err = fmt.Errorf("%w; %w", err, errScopes)
+	}
+	if !hasRun {
+		return nil, err
+	} else if p.isPartial {
 		err = errors.Join(err, errPartial)
 	}
 	return &p.report, err
@@ -113,78 +136,79 @@ func (p *pass) run(ctx context.Context) error {
 	if err := p.witness(ctx); err != nil {
 		return err
 	}
-	if err := p.closeByLatest(ctx); err != nil {
+	if err := p.follow(ctx); err != nil {
 		return err
 	}
-	p.copy.retracted = p.view.retracted
-	if err := p.watching(ctx, func() error { return p.follow(ctx, p.walks[0]) }); err != nil {
-		return err
-	}
-	if p.mustLoad() {
-		if err := p.load(ctx); err != nil {
+	if p.fetched > 0 { // only its bytes tell of an edit that has kept a file's size and date
+		if err := p.locked(func() error { return p.closeByLatest(ctx) }); err != nil {
 			return err
 		}
 	}
+	if err := p.load(ctx); err != nil {
+		return err
+	}
 	return p.open(ctx)
+}
+
+func (s *Source) locked(work func() error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return work()
 }
 
 // confirm comes before all that opens. It puts a pass of each directory between the first walk and a second one.
 func (p *pass) confirm(ctx context.Context) error {
 	if domain := p.server.Domain(); domain != "" {
-		if err := p.awaitDirectories(ctx, domain); err != nil {
+		if err := connect.AwaitDirectories(ctx, p.Config, domain); err != nil {
 			return err
 		}
 	}
 	return p.witness(ctx)
 }
 
-// awaitDirectories may take for ever, so it ends as soon as closing fails, and says why.
-func (p *pass) awaitDirectories(ctx context.Context, domain string) error {
-	wait, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	var failure error
-	err := p.watchingFor(ctx, func(err error) bool {
-		if failure = err; err != nil {
-			giveUp()
-		}
-		return err != nil
-	}, func() error { return connect.AwaitDirectories(wait, p.Config, domain) })
-	return cmp.Or(failure, err)
+// closeBy makes a walk the latest, and closes by it. Without a new sight of the cluster, the last one serves for that.
+func (p *pass) closeBy(ctx context.Context, l listing, passedOver map[string]int) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.latest, p.passedOver = l, passedOver
+	err := p.refresh(ctx)
+	if p.view == nil {
+		return err
+	}
+	return errors.Join(err, p.closeByLatest(ctx))
 }
 
-// witness makes one of the walks that a file's stamp must be in.
-func (p *pass) witness(ctx context.Context) error {
-	err := p.walk(ctx)
-	p.walks = append(p.walks, p.latest)
-	return err
-}
-
-// closeByLatest puts up the gates of the latest walk, and shuts the documents that it lacks. It reads nothing of the copy.
-func (p *pass) closeByLatest(ctx context.Context) error {
+// refresh replaces the view. Like the rest of this file's methods that don't take mu, it needs it.
+func (p *pass) refresh(ctx context.Context) error {
 	listed := map[string]bool{}
 	for name := range p.latest {
 		if p.latest.file(name) != nil && p.isDocument(name) {
 			listed[name] = true
 		}
 	}
-	v, err := p.look(ctx, listed)
-	if err != nil {
-		return err
+	v, err := p.look(ctx, listed, p.leavers)
+	if err == nil {
+		err = p.checkFolder(ctx, v)
 	}
-	if err := p.checkFolder(ctx, v); err != nil {
-		return err
+	if err == nil {
+		p.view = v
 	}
-	p.view = v
-	return p.close(ctx, p.latestDemands())
+	return err
 }
 
+// closeByLatest also erases from the copy what is retracted.
+func (p *pass) closeByLatest(ctx context.Context) error {
+	return errors.Join(p.close(ctx, p.latestDemands()), p.copy.erase(p.view.retracted))
+}
+
+// latestDemands has the gates of the latest walk, and shuts the documents that it lacks or shows to be outdated.
 func (p *pass) latestDemands() map[string]demand {
-	demands := make(map[string]demand, len(p.latest))
+	demands, records := make(map[string]demand, len(p.latest)), p.copy.records()
 	for name := range p.view.served {
 		demands[name] = demand{isShut: true}
 	}
 	for name := range p.latest {
-		if e := p.latest.file(name); e != nil && p.isDocument(name) {
+		if e := p.latest.file(name); e != nil && p.isDocument(name) && (!p.view.served[name] || !records[name].isOutdatedBy(e)) {
 			demands[name] = demand{gates: e.Rule.Gates}
 		}
 	}
@@ -221,55 +245,26 @@ func (p *pass) checkFolder(ctx context.Context, v *view) error {
 	}
 }
 
-// watching goes on closing what the server closes for as long as some work takes. The work must not use the walks or the view.
-func (p *pass) watching(ctx context.Context, work func() error) error {
-	return p.watchingFor(ctx, func(err error) bool { return errors.Is(err, connect.ErrLogin) }, work)
-}
-
-// watchingFor makes no further walk once isFatal has said so of the last one's outcome.
-func (p *pass) watchingFor(ctx context.Context, isFatal func(error) bool, work func() error) error {
-	watch, stop := context.WithCancel(ctx)
-	failed := make(chan error)
-	go func() {
-		var err error
-		for !isFatal(err) && clock.Sleep(watch, p.Every) {
-			if err = p.walk(watch); err == nil {
-				err = p.closeByLatest(ctx)
-			} else if watch.Err() != nil {
-				err = nil
-			}
-		}
-		failed <- err
-	}()
-	err := work()
-	stop()
-	return errors.Join(err, <-failed)
-}
-
 // demands has each document that is served or in the copy. A file is shut unless the copy has what the walks have seen.
 func (p *pass) demands() map[string]demand {
-	names, walks := p.copy.files(), append(slices.Clone(p.walks), p.latest)
-	for name := range names {
-		names[name] = p.isDocument(name)
-	}
+	records := p.copy.records()
+	demands := make(map[string]demand, len(records))
 	for name := range p.view.served {
-		names[name] = true
+		demands[name] = demand{isShut: true}
 	}
-	demands := make(map[string]demand, len(names))
-	for name, isDocument := range names {
-		if !isDocument {
-			continue
-		}
-		var d demand
-		for i, l := range walks {
-			e := l.file(name)
-			if e == nil || i < len(p.walks) && !p.copy.has(name, e) {
-				d = demand{isShut: true}
-				break
+	for name, r := range records {
+		latest := p.latest.file(name)
+		switch {
+		case !p.isDocument(name):
+		case latest == nil || !r.Stamp.isAsLong(latest.Stamp) || !p.isWitnessed(name, r):
+			demands[name] = demand{isShut: true}
+		default:
+			d := demand{gates: latest.Rule.Gates}
+			for _, l := range p.walks {
+				d.gates = d.gates.with(l[name].Rule.Gates)
 			}
-			d.gates = gates(e.Rule.Gates).with(d.gates)
+			demands[name] = d
 		}
-		demands[name] = d
 	}
 	return demands
 }
@@ -277,7 +272,7 @@ func (p *pass) demands() map[string]demand {
 // finalDemands also shuts the documents that the import has left with an earlier file's text.
 func (p *pass) finalDemands() map[string]demand {
 	demands := p.demands()
-	for _, id := range p.copy.state.Import.Unloaded {
+	for _, id := range p.copy.state.Import.unloaded() {
 		if name := strings.TrimPrefix(id, p.Name+"/"); p.view.served[name] {
 			demands[name] = demand{isShut: true}
 		}
@@ -301,12 +296,16 @@ func (p *pass) differences() (lacking, spare []row) {
 
 // open is step 5.
 func (p *pass) open(ctx context.Context) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	lacking, spare := p.differences()
 	if len(spare) > 0 && len(p.walks) == 1 {
 		if err := p.raise(ctx, lacking); err != nil {
 			return err
 		}
-		if err := p.confirm(ctx); err != nil {
+		p.mu.Unlock()
+		err := p.confirm(ctx)
+		if p.mu.Lock(); err != nil {
 			return err
 		}
 		lacking, spare = p.differences()
@@ -321,7 +320,7 @@ func (p *pass) open(ctx context.Context) error {
 		return err
 	}
 	if top := p.folderObject("."); !slices.Contains(p.view.access[top].GetViewers(), connect.Lease(p.Name)) {
-		return p.write(ctx, []*picketv1.PermissionChange{add(top, "viewer", connect.Lease(p.Name))})
+		return p.opening(ctx, []*picketv1.PermissionChange{add(top, "viewer", connect.Lease(p.Name))})
 	}
 	return nil
 }

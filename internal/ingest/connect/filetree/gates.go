@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"larkmoor.example/picket/internal/ingest/connect"
 	"larkmoor.example/picket/internal/schema/keys"
 )
@@ -14,8 +16,8 @@ import (
 // A source has one viewer, at its top, and says all else with restrictions. So nobody's grant can open a file further than
 // its server does, and rules can be changed in any order as long as the new ones go up before the old ones come down.
 //
-// Each restriction names a group that is the source's own. The stores copy restrictions to a moved file's new id, where they
-// count as a person's. By their names the source knows them all the same, and takes down those that no longer apply.
+// Each restriction names a group that is the source's own. By that name the stores leave it behind when a file moves, and
+// the source takes it down when it no longer applies, whoever has set it.
 
 // A Gate requires, or blocks, the members of some groups.
 type Gate struct {
@@ -45,18 +47,37 @@ func newGate(source, relation string, groups []string) Gate {
 
 func leaseGate(source string) Gate { return Gate{relation: requires, group: connect.Lease(source)} }
 
-func (g Gate) isOf(source string) bool {
+func (g Gate) kind() keys.Relation {
 	if g.relation == requires {
-		return keys.IsGate(source, keys.Requires, g.group)
+		return keys.Requires
 	}
-	return keys.IsGate(source, keys.Blocked, g.group)
+	return keys.Blocked
 }
+
+func (g Gate) isOf(source string) bool { return keys.IsGate(source, g.kind(), g.group) }
 
 func (g Gate) is(other Gate) bool { return g.relation == other.relation && g.group == other.group }
 
 type gates []Gate
 
 func (gs gates) has(g Gate) bool { return slices.ContainsFunc(gs, g.is) }
+
+// hash is the same in any order.
+func (gs gates) hash() (sum uint64) {
+	for _, g := range gs {
+		sum += xxh3.HashSeed([]byte(g.group), uint64(len(g.relation)))
+	}
+	return sum
+}
+
+// meanings is as in tree.SharedFile.
+func (gs gates) meanings() (all []string) {
+	for _, g := range gs {
+		all = append(all, keys.GateMeaning(g.kind(), g.group))
+	}
+	slices.Sort(all)
+	return all
+}
 
 // These three leave their operands alone.
 

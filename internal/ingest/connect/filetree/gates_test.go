@@ -47,10 +47,30 @@ func TestTheRowsAboveAFileAreItsGatesAndEachStandsOnce(t *testing.T) {
 func TestAListingRefusesWhatWouldShareAnID(t *testing.T) {
 	l := newListing("s", []*Entry{
 		{Path: "cafe\u0301", IsDir: true}, {Path: "cafe\u0301/a.txt"}, {Path: "caf\u00e9", IsDir: true}, {Path: "caf\u00e9/b.txt"},
-		{Path: "link.txt", Identity: "7"}, {Path: "twin.txt", Identity: "7"}, {Path: "re\u0301sume\u0301.txt"},
+		{Path: "re\u0301sume\u0301.txt"},
 	})
 	require.Nil(t, l.file("caf\u00e9/a.txt"))
 	require.Nil(t, l.file("caf\u00e9/b.txt"))
 	require.NotNil(t, l.file("r\u00e9sum\u00e9.txt"))
-	require.NotEqual(t, l.file("link.txt").Identity, l.file("twin.txt").Identity)
+}
+
+func TestAFileUnderSeveralPathsHasTheGatesOfAll(t *testing.T) {
+	hr, legal := Require("s", "group:hr"), Block("s", "group:legal")
+	file := func(name, number string, born int64, g ...Gate) *Entry {
+		return &Entry{Path: name, Number: number, Stamp: Stamp{Size: born, Born: born}, Rule: &Rule{Gates: g}}
+	}
+	hidden, refused := file(".hr/a.txt", "8", 1, hr), &Entry{Path: "refused.txt", Number: "9", Stamp: Stamp{Born: 1}, Refused: "no"}
+	hidden.IsPassedOver = true
+	l := newListing("s", []*Entry{
+		file("hr/pay.txt", "7", 1, hr), file("link.txt", "7", 1, legal), file("disk/other.txt", "7", 2),
+		hidden, file("a.txt", "8", 1), refused, file("b.txt", "9", 1), file("c.txt", "", 1, hr), file("d.txt", "", 1),
+	})
+	require.ElementsMatch(t, []Gate{hr, legal}, l.file("hr/pay.txt").Rule.Gates)
+	require.ElementsMatch(t, []Gate{hr, legal}, l.file("link.txt").Rule.Gates)
+	require.Equal(t, []string{"hr/pay.txt", "link.txt"}, l.file("link.txt").twins)
+	require.Equal(t, []Gate{hr}, l.file("a.txt").Rule.Gates)
+	require.Nil(t, l[".hr/a.txt"])
+	require.Nil(t, l.file("b.txt"))
+	require.Empty(t, l.file("disk/other.txt").Rule.Gates, "another disk has given it the same number")
+	require.Empty(t, l.file("d.txt").Rule.Gates)
 }

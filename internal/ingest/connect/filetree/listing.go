@@ -5,16 +5,18 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
+	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // A Server has files with rules of their own. Its methods are called side by side, and none may wait for another.
 type Server interface {
-	// Walk lists every folder, and the files whose names are wanted. It must read each file's stamp before its rule.
+	// Walk lists every folder and file. It passes over the files whose names aren't wanted, and must read each stamp before its rule.
 	// It tells of entries as it goes, from any goroutine. A folder may still be refused afterwards.
 	// It returns an Unreadable if the server has answered, and refuses the account the whole tree or its rules.
 	Walk(ctx context.Context, wants func(name string) bool, found func([]*Entry)) error
@@ -47,13 +49,25 @@ type Entry struct {
 	// Path is from the top, with slashes.
 	Path  string
 	IsDir bool
-	// Identity outlasts a rename, but may go to a later file. It is empty if the server gives none.
-	Identity string
-	Stamp    Stamp
+	// IsPassedOver says that the entry is no part of the source. It counts only if a link leads to it.
+	IsPassedOver bool
+	// Number outlasts a rename, but may go to a later file, or be another disk's too. It is empty if the server gives none.
+	Number string
+	Stamp  Stamp
 	// Rule is who may read a file, with all that its folders and its server add.
 	Rule *Rule
 	// Refused, unless it is empty, says why the entry, and all below it, is served to nobody.
 	Refused Unreadable
+
+	// twins has all the paths of a file that has several.
+	twins []string
+}
+
+// identity is what the cluster knows a file or folder by.
+func (e *Entry) identity() string { return identityOf(e.Number, e.Stamp) }
+
+func identityOf(number string, s Stamp) string {
+	return tree.ServerIdentity(number, strconv.FormatInt(s.Born, 16))
 }
 
 // A Stamp tells whether a file has been written. This is a stored format.
@@ -67,13 +81,14 @@ type Stamp struct {
 	Born int64
 }
 
-// isOf reports whether two stamps with one identity are of the same file or folder.
-func (s Stamp) isOf(other Stamp) bool {
-	return s.Born == other.Born || s.Modified != 0 && s.Size == other.Size && s.Modified == other.Modified
+// isAsLong reports whether two stamps have one size and date.
+func (s Stamp) isAsLong(other Stamp) bool {
+	return s.Size == other.Size && s.Modified == other.Modified
 }
 
-func (s Stamp) hasBytesOf(other Stamp) bool {
-	return s.Size == other.Size && s.Modified == other.Modified && (s.Changed == other.Changed || s.Setting != other.Setting)
+// showsNoWrite reports whether a later stamp differs in nothing that only a write would explain.
+func (s Stamp) showsNoWrite(later Stamp) bool {
+	return s.isAsLong(later) && (s.Changed == later.Changed || s.Setting != later.Setting)
 }
 
 // A Rule admits those who pass all of its gates. Files may share one.
@@ -103,8 +118,12 @@ const (
 
 func newListing(root string, entries []*Entry) listing {
 	slices.SortFunc(entries, func(a, b *Entry) int { return strings.Compare(a.Path, b.Path) })
-	l, owners := make(listing, len(entries)), make(map[string]bool, len(entries))
+	joinTwins(entries)
+	l := make(listing, len(entries))
 	for _, e := range entries {
+		if e.IsPassedOver {
+			continue
+		}
 		name := norm.NFC.String(e.Path)
 		if twin := l[name]; twin != nil {
 			twin.Refused = "another has the same name in another Unicode form"
@@ -118,10 +137,7 @@ func newListing(root string, entries []*Entry) listing {
 		case e.Stamp.Size > largestFile:
 			e.Refused = "it is larger than 512 MiB"
 		}
-		if e.Identity == "" || owners[e.Identity] { // a hard link has its twin's
-			e.Identity = "/" + name
-		}
-		l[name], owners[e.Identity] = e, true
+		l[name] = e
 	}
 	return l
 }
@@ -142,4 +158,14 @@ func (l listing) file(name string) *Entry {
 		return e
 	}
 	return nil
+}
+
+// isBelowFile reports whether a file has the path of a folder above a name.
+func (l listing) isBelowFile(name string) bool {
+	for name = path.Dir(name); name != "."; name = path.Dir(name) {
+		if e := l[name]; e != nil {
+			return !e.IsDir
+		}
+	}
+	return false
 }

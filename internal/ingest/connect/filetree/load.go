@@ -2,7 +2,6 @@ package filetree
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
@@ -10,80 +9,102 @@ import (
 	"github.com/zeebo/xxh3"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/connect"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/ingest/tree"
 )
 
 // An imported is what is remembered of an import. This is a stored format.
 type imported struct {
-	// Digest stands for the copy, the options, and the view afterwards.
-	Digest uint64
+	// Digest stands for the survey, the options, and the view afterwards. Questions counts those that were open in the cluster.
+	Digest    uint64
+	Questions int
 	// Unloaded is as in importer.Report.
 	Unloaded []string
 	Remarks  []string
-	// HasQuestions says that an answer may give the next import something to do.
-	HasQuestions bool
+	// Waits says that an answer may give the next import something to put.
+	Waits bool
 }
 
-func (p *pass) digest() uint64 {
-	sum := p.view.digest + p.copy.state.Fetches + xxh3.HashString(p.options.Way())
-	var b []byte
-	for place, f := range p.copy.found {
-		if strings.HasPrefix(place, filesFolder) && !f.isDir {
-			b = binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(append(b[:0], place...), f.inode), f.size), f.modified)
-			sum += xxh3.Hash(b)
-		}
+// unloaded takes nil too.
+func (i *imported) unloaded() []string {
+	if i == nil {
+		return nil
 	}
-	return sum
+	return i.Unloaded
+}
+
+func (p *pass) digest(s survey) uint64 {
+	return s.digest + p.view.digest + xxh3.HashString(p.options.Way())
 }
 
 // mustLoad reports whether an import could change anything.
-func (p *pass) mustLoad() bool {
-	last := p.copy.state.Import
-	return last == nil || last.HasQuestions || p.options.Retry || last.Digest != p.digest()
+func (p *pass) mustLoad(ctx context.Context) (bool, error) {
+	p.mu.Lock()
+	s, last := p.survey(), p.copy.state.Import
+	hasChanged := last == nil || last.Waits || s.hasNews || p.options.Retry || last.Digest != p.digest(s)
+	p.mu.Unlock()
+	if p.problem = s.problem; hasChanged || last.Questions == 0 {
+		return hasChanged, nil
+	}
+	open, err := connect.Patiently(ctx, p.Cluster.ListQuestions, &picketv1.ListQuestionsRequest{TotalsOnly: true})
+	return int(open.GetTotal()) != last.Questions, err
 }
 
-// load is steps 3 and 4.
-func (p *pass) load(ctx context.Context) (err error) {
+// load is steps 3 and 4, unless nothing has changed.
+func (p *pass) load(ctx context.Context) error {
+	if must, err := p.mustLoad(ctx); err != nil || !must {
+		return err
+	}
 	if err := p.confirm(ctx); err != nil {
 		return err
 	}
-	demands, before := p.demands(), p.view.served
-	if err := p.close(ctx, demands); err != nil {
-		return err
-	}
+	var s survey
 	last := &imported{}
-	if len(demands) > 0 {
-		if err := p.watching(ctx, func() error { return p.importCopy(ctx, last) }); err != nil {
+	err := p.copy.use(func() error {
+		err := p.locked(func() error {
+			s, p.leavers = p.survey(), p.view.served
+			return p.close(ctx, p.demands())
+		})
+		if err != nil {
 			return err
 		}
-		if err := p.reclaim(ctx); err != nil {
-			return err
-		}
-	}
-	if p.view, err = p.look(ctx, before, p.copy.files()); err != nil {
+		return p.importCopy(ctx, s.Share, last)
+	})
+	if err != nil {
 		return err
 	}
+	if err := p.reclaim(ctx); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.refresh(ctx); err != nil {
+		return err
+	}
+	last.Digest, p.problem, p.options.Retry = p.digest(s), s.problem, false
+	p.copy.noteImport(last, p.Name, s.Share)
 	if err := p.copy.erase(p.view.retracted); err != nil {
 		return err
 	}
-	last.Digest, p.options.Retry = p.digest(), false
-	p.copy.state.Import, p.copy.isDirty = last, true
 	return p.copy.save()
 }
 
-// reclaim goes on closing while it lists. Unless something has moved, it takes a twentieth of the time at most.
+// reclaim takes a twentieth of the time at most, unless something has moved.
 func (p *pass) reclaim(ctx context.Context) error {
 	began := time.Now()
-	if began.Before(p.reclaimAt) || !p.view.hasWalls() {
+	p.mu.Lock()
+	hasWalls := p.view.hasWalls()
+	p.mu.Unlock()
+	if began.Before(p.reclaimAt) || !hasWalls {
 		return nil
 	}
-	var changes []*picketv1.PermissionChange
-	err := p.watching(ctx, func() (err error) {
-		changes, err = p.reclaims(ctx)
-		return err
-	})
+	changes, err := p.reclaims(ctx)
 	if err == nil {
-		err = p.write(ctx, changes)
+		err = p.locked(func() error {
+			_, err := p.write(ctx, changes)
+			return err
+		})
 	}
 	if err == nil {
 		const restFactor = 20
@@ -92,17 +113,15 @@ func (p *pass) reclaim(ctx context.Context) error {
 	return err
 }
 
-func (p *pass) importCopy(ctx context.Context, into *imported) error {
+func (p *pass) importCopy(ctx context.Context, share *tree.Share, into *imported) error {
 	options := p.options
 	options.Source, options.AsOf, options.Folders, options.Progress = p.Name, time.Now(), true, p.Progress
 	options.CacheDir = p.copy.at("cache")
-	options.Tree.As, options.Tree.ByPath, options.Tree.MaxRemovals = p.Name, new(true), p.MaxRemovals
-	options.Tree.Moved = true       // checkFolder has seen to the name
-	if p.copy.state.Import != nil { // so whatever the copy lacks has passed its own guard
-		options.Tree.MaxRemovals = new(1 << 30)
-	}
+	options.AllowUnknown = true // a server makes no typos
+	// checkFolder has seen to the name, and the survey to the removals.
+	options.Tree = tree.Options{As: p.Name, Share: share, ByPath: new(true), Moved: true, MaxRemovals: new(1 << 30)}
 	r, err := importer.Import(ctx, p.Cluster, []string{p.copy.at(filesFolder)}, options)
-	if r == nil || r.Moved+p.moved > 0 {
+	if r == nil || r.Moved > 0 {
 		p.reclaimAt = time.Time{}
 	}
 	if r == nil {
@@ -118,7 +137,8 @@ func (p *pass) importCopy(ctx context.Context, into *imported) error {
 	for _, remark := range remarks {
 		into.Remarks = append(into.Remarks, strings.ReplaceAll(remark, p.copy.at(filesFolder), p.Name))
 	}
-	into.Unloaded, into.HasQuestions = r.Unloaded, r.Questions > 0
+	into.Unloaded, into.Questions, into.Waits = r.Unloaded, r.Questions, r.Questions > 0 && len(r.Unloaded)+len(r.HeldDocuments) > 0
+	p.moved, p.removed = r.Moved, r.Withdrawn
 	p.report.Changed = r.Added+r.Replaced+r.Moved+r.Withdrawn+r.Patched > 0
 	return nil
 }

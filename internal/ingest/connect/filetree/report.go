@@ -12,12 +12,29 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/connect"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // describe fills in the report of a pass that has ended, and returns once what it has opened is searchable.
 func (p *pass) describe(ctx context.Context) error {
+	doubts, token := p.describeFiles()
+	if err := p.listKept(ctx); err != nil {
+		return err
+	}
+	if err := p.listDoubts(ctx, doubts); err != nil || token == "" {
+		return err
+	}
+	return importer.Await(ctx, p.Cluster, token)
+}
+
+func (p *pass) describeFiles() (_ map[Doubt][]string, token string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	r, files := &p.report, 0
+	if p.problem != "" {
+		r.Problems, p.isPartial = append(r.Problems, p.problem), true
+	}
 	doubts, demands := map[Doubt][]string{}, p.finalDemands()
 	for name, e := range p.latest {
 		id := path.Join(p.Name, name)
@@ -50,13 +67,7 @@ func (p *pass) describe(ctx context.Context) error {
 	r.Changed = r.Changed || p.written > 0
 	r.Counts = map[string]int{"files": files, "read": p.fetched, "moved": p.moved, "removed": p.removed, "rules_changed": p.written}
 	r.Summary = fmt.Sprintf("Files: %d, of which %d were read. Moved: %d. Removed: %d. Rules changed: %d.", files, p.fetched, p.moved, p.removed, p.written)
-	if err := p.listKept(ctx); err != nil {
-		return err
-	}
-	if err := p.listDoubts(ctx, doubts); err != nil || p.token == "" {
-		return err
-	}
-	return importer.Await(ctx, p.Cluster, p.token)
+	return doubts, p.token
 }
 
 func (p *pass) warnOfKinds() {
@@ -77,7 +88,7 @@ func (p *pass) listKept(ctx context.Context) error {
 	for req := (&picketv1.ListPermissionsRequest{OnlyHeld: true}); ; {
 		page, err := connect.Patiently(ctx, p.Cluster.ListPermissions, req)
 		for _, held := range page.GetHeld() {
-			if r := held.GetChange().GetRemove(); held.GetChange().GetSource() == connect.RuleSource && p.view.access[r.GetObject()] != nil {
+			if r := held.GetChange().GetRemove(); held.GetChange().GetSource() == connect.RuleSource && keys.ShareOf(r.GetObject()) == p.Name && r.GetRelation() == blocked {
 				id := strings.TrimPrefix(r.GetObject(), "doc:")
 				if folder, ok := strings.CutPrefix(r.GetObject(), "folder:"); ok {
 					id = folder + "/"

@@ -23,6 +23,10 @@ type view struct {
 	served map[string]bool
 	// retracted has those of the documents that are retracted whole.
 	retracted map[string]bool
+	// identities has the FileIdentity of the others.
+	identities map[string]uint64
+	// limits describes the retractions and expiry of the documents that have any.
+	limits map[string]string
 	// access is by object.
 	access map[string]*picketv1.ObjectAccess
 	// digest stands for the documents' records, their places, and how many walls others have put on them.
@@ -34,7 +38,10 @@ func (s *Source) folderObject(name string) string { return "folder:" + path.Join
 
 // look describes the served documents, some other files, and the folders above them all.
 func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, error) {
-	v := &view{served: map[string]bool{}, retracted: map[string]bool{}, access: map[string]*picketv1.ObjectAccess{}}
+	v := &view{
+		served: map[string]bool{}, retracted: map[string]bool{}, identities: map[string]uint64{}, limits: map[string]string{},
+		access: map[string]*picketv1.ObjectAccess{},
+	}
 	for req := (&picketv1.DescribeDocumentsRequest{Prefix: s.Name + "/"}); ; {
 		page, err := connect.Patiently(ctx, s.Cluster.DescribeDocuments, req)
 		if err != nil {
@@ -47,6 +54,11 @@ func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, er
 				name := strings.TrimPrefix(doc.GetId(), req.Prefix)
 				if v.served[name] = true; doc.GetRetracted() {
 					v.retracted[name] = true
+				} else {
+					v.identities[name] = doc.GetFileIdentity()
+				}
+				if doc.GetHasRetractions() || doc.GetExpiresAt() != nil {
+					v.limits[name] = fmt.Sprint(doc.GetRetracted(), doc.GetRetractedChunks(), doc.GetExpiresAt().AsTime())
 				}
 			}
 		}
@@ -83,6 +95,20 @@ func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, er
 		v.digest += xxh3.HashString(fmt.Sprint(name, object.GetParent(), object.GetWallsOnlyParent(), othersWalls, folder.GetParent()))
 	}
 	return v, nil
+}
+
+// restrictionsOf stands for all that people have put on a file and its folders.
+func (v *view) restrictionsOf(s *Source, name string) uint64 {
+	all := []any{name, v.limits[name]}
+	for object := v.access[s.fileObject(name)]; object != nil; object = v.access[object.GetParent()] {
+		walls := slices.DeleteFunc(slices.Concat(object.GetBlocked(), object.GetLimits()), func(rule string) bool {
+			return Gate{relation: requires, group: strings.TrimPrefix(rule, requires+" ")}.isOf(s.Name)
+		})
+		if len(walls)+len(object.GetRevokedViewers()) > 0 || object.GetLevel() > 0 {
+			all = append(all, object.GetObject(), walls, object.GetLevel(), object.GetRevokedViewers())
+		}
+	}
+	return xxh3.HashString(fmt.Sprint(all))
 }
 
 // gatesOf returns those that an object has, and that are the source's.
@@ -187,7 +213,7 @@ func (s *Source) raise(ctx context.Context, rows []row) error {
 		}
 		changes, isFilled[r.gate.group] = append(changes, add(r.object, r.gate.relation, r.gate.group)), true
 	}
-	if err := s.write(ctx, changes); err != nil {
+	if _, err := s.write(ctx, changes); err != nil {
 		return err
 	}
 	for _, r := range rows {
@@ -233,7 +259,15 @@ func (s *Source) lower(ctx context.Context, rows []row) error {
 		changes[i] = remove(r.object, r.gate.relation, r.gate.group)
 		s.view.strike(r)
 	}
-	return s.write(ctx, changes)
+	return s.opening(ctx, changes)
+}
+
+// opening writes changes that the index must have before they show in searches. A closing needs no index.
+func (s *Source) opening(ctx context.Context, changes []*picketv1.PermissionChange) (err error) {
+	if len(changes) > 0 {
+		s.token, err = s.write(ctx, changes)
+	}
+	return err
 }
 
 func (s *Source) send(ctx context.Context, changes []*picketv1.PermissionChange) (*picketv1.WritePermissionsResponse, error) {
@@ -241,21 +275,22 @@ func (s *Source) send(ctx context.Context, changes []*picketv1.PermissionChange)
 		&picketv1.WritePermissionsRequest{Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: connect.RuleSource})
 }
 
-func (s *Source) write(ctx context.Context, changes []*picketv1.PermissionChange) error {
+// write sends all the changes, even if somebody holds one back.
+func (s *Source) write(ctx context.Context, changes []*picketv1.PermissionChange) (token string, heldBack error) {
 	for some := range slices.Chunk(changes, validate.MaxItems) {
 		resp, err := s.send(ctx, some)
 		if err != nil {
-			return err
+			return "", err
 		}
 		for _, held := range resp.GetHeld() {
-			if r := held.GetChange().GetAdd(); r != nil {
-				return fmt.Errorf("somebody has revoked %s %s %s, which the source's rules need; restore it with picket lift", r.GetObject(), r.GetRelation(), r.GetSubject())
+			if r := held.GetChange().GetAdd(); r != nil && heldBack == nil {
+				heldBack = fmt.Errorf("somebody has revoked %s %s %s, which the source's rules need; restore it with picket lift", r.GetObject(), r.GetRelation(), r.GetSubject())
 			}
 		}
-		s.token = resp.GetToken()
+		token = resp.GetToken()
 	}
 	s.written += len(changes)
-	return nil
+	return token, heldBack
 }
 
 func (v *view) hasWalls() bool {
@@ -267,7 +302,7 @@ func (v *view) hasWalls() bool {
 	return false
 }
 
-// reclaims returns the changes that make the source's walls its own again, where a move or a catch-up has made them a person's.
+// reclaims returns the changes that make the source's walls its own again, where a catch-up or an earlier release has made them a person's.
 // Otherwise whoever left a denied group would keep its wall. It lists all the cluster's permissions, which may take minutes.
 func (s *Source) reclaims(ctx context.Context) (changes []*picketv1.PermissionChange, _ error) {
 	for req := (&picketv1.ListPermissionsRequest{WithSources: true}); ; {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -171,14 +172,15 @@ func (c *session) Read(_ context.Context, e *filetree.Entry, to io.Writer) error
 	if err != nil {
 		return c.blame(err)
 	}
-	if now := info.(*smb2.FileStat); n != e.Stamp.Size || now.Size() != n || now.ModTime().UnixNano() != e.Stamp.Modified || identityOf(now) != e.Identity && e.Identity[0] != '/' {
+	if now := info.(*smb2.FileStat); n != e.Stamp.Size || now.Size() != n || now.ModTime().UnixNano() != e.Stamp.Modified || e.Number != "" && numberOf(now) != e.Number {
 		return filetree.ErrChanging
 	}
 	return nil
 }
 
-func identityOf(info *smb2.FileStat) string {
-	if info.FileId == 0 {
+// numberOf passes over the two file ids that mean none (MS-FSCC 2.1.9).
+func numberOf(info *smb2.FileStat) string {
+	if info.FileId == 0 || info.FileId == math.MaxUint64 {
 		return ""
 	}
 	return strconv.FormatUint(info.FileId, 16)

@@ -65,7 +65,11 @@ func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([
 		return err
 	}
 	s.domain.Store(w.judge.domain)
-	w.queue = []folder{{Entry: &filetree.Entry{IsDir: true}, way: top}}
+	info, err := first.share.Stat("")
+	if err != nil {
+		return fmt.Errorf("reading the share's top folder: %w", markRefusal(err))
+	}
+	w.queue = []folder{{Entry: newEntry("", info.(*smb2.FileStat)), way: top}}
 	workers.Go(func() error { return w.work(ctx, first) })
 	for range walkers - 1 {
 		workers.Go(func() error { return w.work(ctx, nil) })
@@ -184,12 +188,10 @@ func (w *walk) read(c *session, f folder) (folders []folder, _ error) {
 func (w *walk) describe(c *session, f folder, found []smb2.DirEntryPlus) (entries []*filetree.Entry, folders []folder, _ error) {
 	for _, item := range found {
 		info := item.FileInfo.(*smb2.FileStat)
-		if isPassedOver(info) || !info.IsDir() && !w.wants(info.Name()) {
-			continue
-		}
-		e := &filetree.Entry{Path: path.Join(f.Path, info.Name()), IsDir: info.IsDir(), Identity: identityOf(info)}
-		e.Stamp.Born = info.CreationTime.UnixNano()
-		if e.IsDir && f.isWithin(e.Identity) {
+		e := newEntry(path.Join(f.Path, info.Name()), info)
+		e.IsPassedOver = f.IsPassedOver || isHidden(info) || !e.IsDir && !w.wants(info.Name())
+		// Where folders' rules count, a link may lead into one that is hidden.
+		if isNoFile(info) || e.IsPassedOver && (w.isWindows || e.IsDir && snapshots[info.Name()]) || e.IsDir && f.isWithin(e) {
 			continue
 		}
 		entries = append(entries, e)
@@ -209,6 +211,14 @@ func (w *walk) describe(c *session, f folder, found []smb2.DirEntryPlus) (entrie
 	return entries, folders, nil
 }
 
+func newEntry(name string, info *smb2.FileStat) *filetree.Entry {
+	e := &filetree.Entry{Path: name, IsDir: info.IsDir(), Number: numberOf(info)}
+	if e.Stamp.Born = info.CreationTime.UnixNano(); !e.IsDir {
+		e.Stamp.Size, e.Stamp.Modified, e.Stamp.Changed = info.Size(), info.ModTime().UnixNano(), info.ChangeTime.UnixNano()
+	}
+	return e
+}
+
 const errRules = filetree.Unreadable("its rules are malformed")
 
 func (w *walk) describeFile(e *filetree.Entry, info *smb2.FileStat, raw []byte, way *way) {
@@ -220,19 +230,25 @@ func (w *walk) describeFile(e *filetree.Entry, info *smb2.FileStat, raw []byte, 
 		e.Refused = "it is encrypted for people whom its rules don't name"
 	default:
 		e.Rule = way.to(v)
-		e.Stamp.Size, e.Stamp.Modified, e.Stamp.Changed = info.Size(), info.ModTime().UnixNano(), info.ChangeTime.UnixNano()
 		e.Stamp.Setting = xxh3.HashSeed(raw, xxh3.HashString(e.Path))
 	}
 }
 
-// isPassedOver is true of links, of the system's own folders such as the recycle bin, and of the names that an import passes over.
-func isPassedOver(info *smb2.FileStat) bool {
+// isNoFile is true of the links that show themselves, and of names that no path could have.
+func isNoFile(info *smb2.FileStat) bool {
 	isLink := info.FileAttributes&reparsePoint != 0 && (info.ReparsePointTag&leadsElsewhere != 0 || info.ReparsePointTag == dfsLink)
-	return isLink || info.FileAttributes&hiddenAndSystem == hiddenAndSystem ||
-		info.Name() == "" || strings.HasPrefix(info.Name(), ".") || strings.ContainsAny(info.Name(), "/\\\x00")
+	return isLink || strings.Trim(info.Name(), ".") == "" || strings.ContainsAny(info.Name(), "/\\\x00")
 }
 
-// isWithin finds a link that leads back up, which Samba shows as a plain folder.
-func (f *folder) isWithin(identity string) bool {
-	return f != nil && identity != "" && (f.Identity == identity || f.above.isWithin(identity))
+// isHidden is true of the system's own folders, such as the recycle bin, and of the names that an import passes over.
+func isHidden(info *smb2.FileStat) bool {
+	return info.FileAttributes&hiddenAndSystem == hiddenAndSystem || strings.HasPrefix(info.Name(), ".")
+}
+
+// snapshots names the folders in which file systems show earlier states, whose files have the numbers of today's.
+var snapshots = map[string]bool{".zfs": true, ".snap": true, ".snapshot": true, ".snapshots": true}
+
+// isWithin finds a link that leads back up, which Samba shows as a plain folder. The top of another disk may share only the number.
+func (f *folder) isWithin(e *filetree.Entry) bool {
+	return f != nil && e.Number != "" && (f.Number == e.Number && f.Stamp.Born == e.Stamp.Born || f.above.isWithin(e))
 }

@@ -1,0 +1,176 @@
+package tree
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/text/traces"
+)
+
+// A connected share is imported from a copy, which gives only bytes. What is there, and which file or folder each thing is,
+// are the server's word. So the cluster's records have the server's identities, and no import reads another share's copy.
+// See journal/the-server-says-which-file-is-which.md.
+
+// shareHost stands for the host of a connected share's root. No machine has that name.
+const shareHost = "a connected share"
+
+// A Share is what a file server has. The keys are ids.
+type Share struct {
+	Files map[string]SharedFile
+	// Folders has their identities, which are empty where the server's word is uncertain.
+	Folders map[string]string
+	// Unlisted has the folders that may hold more than the rest says. Nothing has left them.
+	Unlisted map[string]bool
+	// Former turns the identities that release 0.4.0 recorded, which were those of its copy, into the server's.
+	Former map[string]string
+}
+
+// A SharedFile is one that the server has.
+type SharedFile struct {
+	Identity string
+	Copy     CopyState
+	// Gates is the sorted keys.GateMeaning of those that its rules call for.
+	Gates []string
+	// Twins is all the ids of a file that has several, as by a link.
+	Twins []string
+}
+
+// A CopyState says what the copy has of a file.
+type CopyState uint8
+
+const (
+	// Unread leaves the file's document as it is, and says nothing of its text.
+	Unread CopyState = iota
+	// Copied has the file's bytes.
+	Copied
+	// Erased has none, since the file holds just what its retracted document did.
+	Erased
+)
+
+// ServerIdentity joins a server's number for a file or folder with its time of birth. Without a number there is none.
+func ServerIdentity(number, born string) string {
+	if number == "" {
+		return ""
+	}
+	return "@" + number + ":" + born
+}
+
+// serverNumber returns "" of an identity that is not a server's.
+func serverNumber(identity string) string {
+	if number, _, _ := strings.Cut(identity, ":"); strings.HasPrefix(number, "@") {
+		return number
+	}
+	return ""
+}
+
+// Renamed returns the FileIdentity that each of Former's stands for.
+func (s *Share) Renamed() map[uint64]uint64 {
+	renamed := make(map[uint64]uint64, len(s.Former))
+	for former, identity := range s.Former {
+		renamed[traces.Identity(former)] = traces.Identity(identity)
+	}
+	return renamed
+}
+
+// MayHave reports whether a file may be at an id.
+func (s *Share) MayHave(id string) bool {
+	if _, isListed := s.Files[id]; isListed {
+		return true
+	}
+	for id = path.Dir(id); id != "."; id = path.Dir(id) {
+		if s.Unlisted[id] {
+			return true
+		}
+	}
+	return false
+}
+
+// shareOf returns nil unless the import is of a share, and the id lies in it.
+func (t *Tree) shareOf(id string) *Share {
+	if root, _, _ := strings.Cut(id, "/"); root != t.options.As {
+		return nil
+	}
+	return t.options.Share
+}
+
+// isKept reports whether a document stays as it is, since the import has no bytes of a file that may be there.
+func (t *Tree) isKept(id string) bool {
+	share := t.shareOf(id)
+	return !t.Has(id) && (t.damaged[id] || share != nil && share.MayHave(id))
+}
+
+// isImported is false of whatever else lies in a share's copy.
+func (t *Tree) isImported(f source.TextFile) bool {
+	share := t.shareOf(f.ID)
+	return share == nil || share.Files[f.ID].Copy == Copied
+}
+
+// withServersIdentity returns a record, or a copy of it.
+func (t *Tree) withServersIdentity(doc *picketv1.StoredDocument) *picketv1.StoredDocument {
+	if identity := t.renamed[doc.GetFileIdentity()]; identity != 0 {
+		doc = proto.CloneOf(doc)
+		doc.FileIdentity = identity
+	}
+	return doc
+}
+
+// isConnected takes the id of a file or folder.
+func (t *Tree) isConnected(id string) bool {
+	name, _, _ := strings.Cut(id, "/")
+	r := t.roots.named(name)
+	return t.shareOf(id) != nil || r != nil && r.recorded.GetHost() == shareHost
+}
+
+// linkFormerTwins moves each document that has lost its path to the ids at which its file was already, and stays.
+func (m *matcher) linkFormerTwins() {
+	stayers := map[uint64][]string{}
+	for _, f := range m.Files {
+		if doc := m.stored[f.ID]; m.shareOf(f.ID) != nil && !isVacant(doc) && m.hasIdentityOf(f.ID, doc) {
+			stayers[doc.GetFileIdentity()] = append(stayers[doc.GetFileIdentity()], f.ID)
+		}
+	}
+	for _, from := range slices.Sorted(maps.Keys(m.gone)) {
+		if !m.vanishesNow(from) {
+			continue
+		}
+		for _, to := range stayers[m.stored[from].GetFileIdentity()] {
+			if m.movedTo[from] == "" {
+				m.suspect(from, to, wholly|succeeds, picketv1.Suspicion_REASON_MOVED_TEXT, m.has(to)...)
+			} else if m.isRestricted(from, to) {
+				m.suspect(from, to, wholly, picketv1.Suspicion_REASON_MOVED_TEXT, m.has(to)...)
+			}
+		}
+	}
+}
+
+// linkTwins gives each id of a file that has several what restricts the others. Nobody can tell which is the link.
+func (m *matcher) linkTwins() {
+	if m.options.Share == nil {
+		return
+	}
+	m.linkFormerTwins()
+	files := m.options.Share.Files
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(id string) bool { return len(files[id].Twins) == 0 || !isValidID(id) })
+	m.readAccess(ids)
+	for _, from := range ids {
+		a, doc := m.accessOf(from), m.stored[from]
+		if len(a.Walls)+len(a.Pinned) == 0 && a.Level == 0 && !a.Excludes && !m.passesWithPut(from) {
+			continue
+		}
+		for _, to := range files[from].Twins {
+			b := closes
+			if doc.GetHasRetractions() && !m.stored[to].GetRetracted() || m.expiresSooner(from, to) {
+				b |= quotes | derives
+			}
+			if to != from && m.Has(to) && (b != closes || m.mayRestrict(from, to)) {
+				m.suspect(from, to, b, picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
+			}
+		}
+	}
+}
