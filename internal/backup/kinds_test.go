@@ -45,6 +45,7 @@ var keyKinds = []struct {
 	{"AllMovesPrefix MovesPrefix", token.Versions, keys.MovesPrefix("d"), onlyReplayed},
 	{"AllExpectedPrefix ExpectedPrefix ExpectedByPrefix ExpectedKey", token.Versions, keys.ExpectedKey("d", "e", 1), onlyReplayed},
 	{"AllDeclaredPrefix DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), fate{true, "listMoves"}},
+	{"OwedCopiesKey", token.Versions, keys.OwedCopiesKey("d"), fate{true, "the store, from the moves that listMoves finds pending"}},
 	{"AllOldIDsPrefix OldIDsPrefix AllReleasedMovesPrefix ReleasedMovesPrefix ReleasedMovesToPrefix ReleasedMoveKeys", token.Versions, keys.OldIDsPrefix("d"), onlyReplayed},
 	{"AllLostDeparturesPrefix LostDeparturesPrefix LostDepartureKey", token.Versions, keys.LostDeparturesPrefix("d"), onlyReplayed},
 	{"OldIDLinePrefix", token.Versions, keys.OldIDLinePrefix, onlyReplayed},

@@ -705,9 +705,11 @@ type DescribeDocumentsResponse struct {
 	// Answers retraction, as in RetractDocumentsResponse.
 	OtherDocuments []string `protobuf:"bytes,100,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
 	// With moves: the cluster takes moves. It doesn't until its upgrade to protocol 8 is finalized.
-	TakesMoves    bool `protobuf:"varint,120,opt,name=takes_moves,json=takesMoves,proto3" json:"takes_moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TakesMoves bool `protobuf:"varint,120,opt,name=takes_moves,json=takesMoves,proto3" json:"takes_moves,omitempty"`
+	// With moves: a move owes a copy once it is recorded. That is so from protocol 9 on.
+	MovesOweCopies bool `protobuf:"varint,210,opt,name=moves_owe_copies,json=movesOweCopies,proto3" json:"moves_owe_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeDocumentsResponse) Reset() {
@@ -799,6 +801,13 @@ func (x *DescribeDocumentsResponse) GetOtherDocuments() []string {
 func (x *DescribeDocumentsResponse) GetTakesMoves() bool {
 	if x != nil {
 		return x.TakesMoves
+	}
+	return false
+}
+
+func (x *DescribeDocumentsResponse) GetMovesOweCopies() bool {
+	if x != nil {
+		return x.MovesOweCopies
 	}
 	return false
 }
@@ -1093,7 +1102,9 @@ type Move struct {
 	// The time by which it ends the old id. That is at, unless it has none.
 	EndsAt int64 `protobuf:"varint,120,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
 	// Its old id has ended, but its line has yet to be loaded.
-	Pending       bool `protobuf:"varint,121,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool `protobuf:"varint,121,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The old id's restrictions have not been copied since it ended. Until they are, the new id takes no text.
+	OwesCopy      bool `protobuf:"varint,210,opt,name=owes_copy,json=owesCopy,proto3" json:"owes_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1219,13 @@ func (x *Move) GetEndsAt() int64 {
 func (x *Move) GetPending() bool {
 	if x != nil {
 		return x.Pending
+	}
+	return false
+}
+
+func (x *Move) GetOwesCopy() bool {
+	if x != nil {
+		return x.OwesCopy
 	}
 	return false
 }
@@ -1724,7 +1742,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x0e_changed_sinceJ\x04\b\x14\x10\x15\"=\n" +
 	"\x11RetractionPreview\x12\x12\n" +
 	"\x04also\x18\x01 \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xda\x02\n" +
+	"\x05spare\x18\x02 \x03(\tR\x05spare\"\x85\x03\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12%\n" +
@@ -1737,7 +1755,8 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"removedIds\x12'\n" +
 	"\x0fother_documents\x18d \x03(\tR\x0eotherDocuments\x12\x1f\n" +
 	"\vtakes_moves\x18x \x01(\bR\n" +
-	"takesMovesJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"\\\n" +
+	"takesMoves\x12)\n" +
+	"\x10moves_owe_copies\x18\xd2\x01 \x01(\bR\x0emovesOweCopiesJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"\\\n" +
 	"\x15DescribeAccessRequest\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x12)\n" +
 	"\x10permissions_only\x18\x02 \x01(\bR\x0fpermissionsOnly\"\x9d\x01\n" +
@@ -1759,7 +1778,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	" \x01(\bR\fparentChosen\x12 \n" +
 	"\vprovisional\x18\v \x01(\bR\vprovisional\x12\x16\n" +
 	"\x06limits\x18\f \x03(\tR\x06limits\x12\x18\n" +
-	"\aoutside\x18\x14 \x01(\bR\aoutside\"\x9f\x02\n" +
+	"\aoutside\x18\x14 \x01(\bR\aoutside\"\xbd\x02\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
@@ -1774,7 +1793,8 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x17\n" +
 	"\aends_at\x18x \x01(\x03R\x06endsAt\x12\x18\n" +
-	"\apending\x18y \x01(\bR\apending\"\xc8\x06\n" +
+	"\apending\x18y \x01(\bR\apending\x12\x1c\n" +
+	"\towes_copy\x18\xd2\x01 \x01(\bR\bowesCopy\"\xc8\x06\n" +
 	"\x14WithdrawFilesRequest\x128\n" +
 	"\x04rows\x18\x96\x01 \x03(\v2#.picket.v1.WithdrawFilesRequest.RowR\x04rows\x12(\n" +
 	"\x04date\x18\x97\x01 \x01(\v2\x13.picket.v1.FeedDateR\x04date\x12\x17\n" +

@@ -619,6 +619,18 @@ func (m *DescribeDocumentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MovesOweCopies {
+		i--
+		if m.MovesOweCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TakesMoves {
 		i--
 		if m.TakesMoves {
@@ -1016,6 +1028,18 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwesCopy {
+		i--
+		if m.OwesCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Pending {
 		i--
@@ -1781,6 +1805,9 @@ func (m *DescribeDocumentsResponse) SizeVT() (n int) {
 	if m.TakesMoves {
 		n += 3
 	}
+	if m.MovesOweCopies {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1931,6 +1958,9 @@ func (m *Move) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndsAt))
 	}
 	if m.Pending {
+		n += 3
+	}
+	if m.OwesCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3746,6 +3776,26 @@ func (m *DescribeDocumentsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesMoves = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovesOweCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MovesOweCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4666,6 +4716,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Pending = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwesCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwesCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -721,7 +721,10 @@ type CopyRestrictions struct {
 	Stays bool `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
 	// Stands for stays until the line that keeps the old id is stored. What closes that id still follows the move, but for
 	// the parent that this source gives it.
-	WillStay      bool `protobuf:"varint,123,opt,name=will_stay,json=willStay,proto3" json:"will_stay,omitempty"`
+	WillStay bool `protobuf:"varint,123,opt,name=will_stay,json=willStay,proto3" json:"will_stay,omitempty"`
+	// Any earlier copy between the two ids came while the old one still served the text. So this one freezes the old path,
+	// and compares the readers, as a first one does. It has no effect before protocol 9.
+	Afresh        bool `protobuf:"varint,210,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +916,13 @@ func (x *CopyRestrictions) GetStays() bool {
 func (x *CopyRestrictions) GetWillStay() bool {
 	if x != nil {
 		return x.WillStay
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
 	}
 	return false
 }
@@ -1512,11 +1522,14 @@ type Load struct {
 	// A token. Does only what reinstate_unknown adds, in documents with no later retraction. Known text stays retracted.
 	ReinstateUnknownThrough string `protobuf:"bytes,9,opt,name=reinstate_unknown_through,json=reinstateUnknownThrough,proto3" json:"reinstate_unknown_through,omitempty"`
 	// The caller has sent CopyRestrictions for the moves that the documents declare. Otherwise the gateway does, before the put.
+	// The gateway does so anyway for a move that owes its copy: see Move.owes_copy.
 	RestrictionsCopied bool `protobuf:"varint,20,opt,name=restrictions_copied,json=restrictionsCopied,proto3" json:"restrictions_copied,omitempty"`
 	// Records the documents' moves, which ends their old ids, and loads no text. A document needs only id, moved_from and moved_at.
 	OnlyMoves bool `protobuf:"varint,120,opt,name=only_moves,json=onlyMoves,proto3" json:"only_moves,omitempty"`
 	// With only_moves: another cluster has loaded these moves whole, so their lines pass on nothing more when they come.
 	MovesSettled bool `protobuf:"varint,171,opt,name=moves_settled,json=movesSettled,proto3" json:"moves_settled,omitempty"`
+	// With only_moves and restrictions_copied: the caller has sent the copies since these moves were recorded, so they owe none.
+	CopiedSinceRecorded bool `protobuf:"varint,210,opt,name=copied_since_recorded,json=copiedSinceRecorded,proto3" json:"copied_since_recorded,omitempty"`
 	// A document whose id has ended gets the outcome KIND_ID_ENDED. Otherwise the call fails with the reason ID_ENDED,
 	// though its moves and its other documents are loaded.
 	ReportsEnded bool `protobuf:"varint,121,opt,name=reports_ended,json=reportsEnded,proto3" json:"reports_ended,omitempty"`
@@ -1639,6 +1652,13 @@ func (x *Load) GetOnlyMoves() bool {
 func (x *Load) GetMovesSettled() bool {
 	if x != nil {
 		return x.MovesSettled
+	}
+	return false
+}
+
+func (x *Load) GetCopiedSinceRecorded() bool {
+	if x != nil {
+		return x.CopiedSinceRecorded
 	}
 	return false
 }
@@ -4551,7 +4571,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\x90\x05\n" +
+	"\x06change\"\xa9\x05\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4576,7 +4596,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\bmoved_at\x18x \x01(\x03R\amovedAt\x12\x17\n" +
 	"\aends_at\x18y \x01(\x03R\x06endsAt\x12\x14\n" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12\x1b\n" +
-	"\twill_stay\x18{ \x01(\bR\bwillStay\"\xd0\x02\n" +
+	"\twill_stay\x18{ \x01(\bR\bwillStay\x12\x17\n" +
+	"\x06afresh\x18\xd2\x01 \x01(\bR\x06afresh\"\xd0\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
@@ -4630,7 +4651,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xb5\x04\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xea\x04\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -4646,7 +4667,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x13restrictions_copied\x18\x14 \x01(\bR\x12restrictionsCopied\x12\x1d\n" +
 	"\n" +
 	"only_moves\x18x \x01(\bR\tonlyMoves\x12$\n" +
-	"\rmoves_settled\x18\xab\x01 \x01(\bR\fmovesSettled\x12#\n" +
+	"\rmoves_settled\x18\xab\x01 \x01(\bR\fmovesSettled\x123\n" +
+	"\x15copied_since_recorded\x18\xd2\x01 \x01(\bR\x13copiedSinceRecorded\x12#\n" +
 	"\rreports_ended\x18y \x01(\bR\freportsEnded\x12\"\n" +
 	"\fpatched_keys\x18\x82\x01 \x03(\tR\vpatchedKeys\x12(\n" +
 	"\x04date\x18\x96\x01 \x01(\v2\x13.picket.v1.FeedDateR\x04date\"\xa0\x01\n" +

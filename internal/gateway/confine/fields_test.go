@@ -24,7 +24,7 @@ var namesNothing = map[string]string{
 	"AwaitIndexRequest": "at_least",
 	"CheckNamesRequest": "with_longer",
 	"Chunk":             "metadata text vector vector_of",
-	"CopyRestrictions": "anew declared ends_at from_version guessed keeps_links late moved_at named placed provisional " +
+	"CopyRestrictions": "afresh anew declared ends_at from_version guessed keeps_links late moved_at named placed provisional " +
 		"provisional_later refilled replaced_version shifted_version stays strict unchanged vacated will_stay",
 	"DecodeTokenRequest":       "token",
 	"DescribeAccessRequest":    "permissions_only",
@@ -40,7 +40,7 @@ var namesNothing = map[string]string{
 	"ListDocumentsRequest":            "filter page_token where",
 	"ListPermissionsRequest":          "only_departures only_held only_notes page_token with_sources",
 	"ListQuestionsRequest":            "totals_only unread",
-	"Load": "history_digest moves_settled only_expiries only_moves patched_keys reinstate_through reinstate_unknown " +
+	"Load": "copied_since_recorded history_digest moves_settled only_expiries only_moves patched_keys reinstate_through reinstate_unknown " +
 		"reinstate_unknown_through reports_ended rerunnable restrictions_copied stale",
 	"Patch":                   "expected_version metadata metadata_lists remove",
 	"PatchDocumentsRequest":   "request_id touches",

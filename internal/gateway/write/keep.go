@@ -12,7 +12,9 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/versions"
@@ -78,20 +80,13 @@ func (svc *Service) addCopies(
 	if w.dropsSuperseded = !replanned && !keepsSuperseded; w.dropsSuperseded {
 		return docs, nil
 	}
-	ids := make([]string, len(cmd.Puts))
-	for i, put := range cmd.Puts {
-		ids[i] = put.Id
-	}
-	held, err := svc.heldAmong(ctx, ids)
-	if err == nil && replanned {
-		err = svc.addHeirs(ctx, cmd, held)
-	}
+	ids, held, err := svc.heldAmongPuts(ctx, cmd, replanned)
 	if err != nil {
 		return nil, err
 	}
 	toKeep := slices.Collect(maps.Keys(held))
 	if keepsSuperseded {
-		toKeep = slices.Compact(slices.Sorted(slices.Values(append(toKeep, ids...))))
+		toKeep = slices.Compact(slices.Sorted(slices.Values(slices.Concat(toKeep, ids, oldIDsOf(cmd)))))
 	}
 	stored, uncopied, err := svc.readWithCopies(ctx, toKeep)
 	if err != nil {
@@ -99,7 +94,11 @@ func (svc *Service) addCopies(
 	}
 	var minute uint64
 	supersedes := func(put *wire.VersionCommand_Put) bool { return !held[put.Id] && replacesLive(put, stored[put.Id]) }
-	if keepsSuperseded && slices.ContainsFunc(cmd.Puts, supersedes) {
+	var ended []string
+	if keepsSuperseded {
+		ended = endedBy(cmd, stored)
+	}
+	if len(ended) > 0 || keepsSuperseded && slices.ContainsFunc(cmd.Puts, supersedes) {
 		if minute, err = svc.vouchedMinute(ctx); err != nil {
 			return nil, err
 		}
@@ -107,6 +106,14 @@ func (svc *Service) addCopies(
 	var copies []keptCopy
 	var wanted []storedVersion
 	replacing := map[string]*uint32{}
+	keep := func(latest *wire.Version, of *wire.VersionCommand_CopyOf) {
+		of.Number, of.Since, replacing[of.Id] = latest.Number, minute, of.Put
+		if _, lacks := uncopied[of.Id]; lacks {
+			wanted = append(wanted, storedVersion{Version: latest, of: of})
+		} else {
+			copies = append(copies, storedCopy(of))
+		}
+	}
 	for i, put := range cmd.Puts {
 		if put.Version == nil {
 			continue
@@ -119,15 +126,14 @@ func (svc *Service) addCopies(
 		if !keepsSuperseded || put.Kept {
 			continue
 		}
-		if cmd.Seen = append(cmd.Seen, keys.AsSeen(put.Id, latest)); !supersedes(put) {
-			continue
+		cmd.Seen = append(cmd.Seen, keys.AsSeen(put.Id, latest))
+		if supersedes(put) {
+			keep(latest, of)
 		}
-		of.Number, of.Since = latest.Number, minute
-		if _, lacks := uncopied[put.Id]; lacks {
-			wanted = append(wanted, storedVersion{Version: latest, of: of})
-		} else {
-			copies = append(copies, storedCopy(of))
-		}
+	}
+	for _, id := range ended {
+		cmd.Seen = append(cmd.Seen, keys.AsSeen(id, stored[id]))
+		keep(stored[id], &wire.VersionCommand_CopyOf{Id: id, Put: new(uint32(0)), Ended: true})
 	}
 	maps.DeleteFunc(uncopied, func(id string, v uncopiedVersion) bool { return !held[id] || v.Retracted })
 	wanted = append(wanted, svc.toCover(uncopied)...)
@@ -136,6 +142,18 @@ func (svc *Service) addCopies(
 	}
 	old, err := svc.copyAll(ctx, wanted)
 	return appendCopies(cmd, slices.Clone(docs), append(copies, old...)), err
+}
+
+// heldAmongPuts returns the ids of a command's puts, and those that are held. withHeirs adds the ones that it brings a hold to.
+func (svc *Service) heldAmongPuts(ctx context.Context, cmd *wire.VersionCommand, withHeirs bool) (ids []string, held map[string]bool, err error) {
+	for _, put := range cmd.Puts {
+		ids = append(ids, put.Id)
+	}
+	held, err = svc.heldAmong(ctx, ids)
+	if err == nil && withHeirs {
+		err = svc.addHeirs(ctx, cmd, held)
+	}
+	return ids, held, err
 }
 
 // confirmKeeping sends back a write that was planned by a mirror which had yet to learn that versions are kept.
@@ -154,6 +172,27 @@ func (w *write) confirmKeeping(ctx context.Context) error {
 // replacesLive reports whether a put makes a new version over one that is not retracted.
 func replacesLive(put *wire.VersionCommand_Put, stored *wire.Version) bool {
 	return put.Version != nil && stored != nil && !stored.Retracted
+}
+
+// oldIDsOf returns the ids that a command's moves leave.
+func oldIDsOf(cmd *wire.VersionCommand) (ids []string) {
+	for _, move := range cmd.Moves {
+		ids = append(ids, move.From)
+	}
+	return ids
+}
+
+// endedBy returns the ids whose live versions a command's moves take out of service. The moves' lines are yet to replace them.
+// A held document's version is kept already.
+func endedBy(cmd *wire.VersionCommand, stored map[string]*wire.Version) (ids []string) {
+	for _, move := range cmd.Moves {
+		v := stored[move.From]
+		standing := feedmoves.StandingOf(v)
+		if move.Pending && v != nil && !v.Retracted && !v.Held && !standing.Outlasts(standing.EndOf(move.At)) && protocol.InForce(wire.MendsProtocol) {
+			ids = append(ids, move.From)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
 }
 
 // addHeirs adds to the held documents those that a load would bring a hold to, from the documents that it names.

@@ -74,8 +74,7 @@ func (b questionsBackend) Answer(
 }
 
 func (b questionsBackend) Restrict(ctx context.Context, copies []*picketv1.CopyRestrictions) error {
-	_, err := b.svc.copyRestrictions(ctx, keys.DefaultSource, feedmoves.Writes(copies))
-	return err
+	return new(copyWrites).write(ctx, b.svc, keys.DefaultSource, feedmoves.Writes(copies))
 }
 
 func (b questionsBackend) Swap(ctx context.Context, key, old, value []byte) {

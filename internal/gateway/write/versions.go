@@ -54,11 +54,12 @@ func (svc *Service) PutDocuments(ctx context.Context, req *picketv1.PutDocuments
 		}
 	}
 	embedder.resume(ctx, req)
+	moves := &mover{put: w, req: req}
 	resp, err := restage(ctx, svc, func(replanned bool) (*picketv1.PutDocumentsResponse, error) {
-		return svc.tryPut(ctx, w, embedder, req, replanned)
+		return svc.tryPut(ctx, moves, embedder, replanned)
 	})
 	embedder.leave(ctx, req, err)
-	return resp, err
+	return resp, moves.explain(err)
 }
 
 // restage repeats a write that stages content, if its records changed or its epoch closed before it could commit.
@@ -79,21 +80,12 @@ func restage[Resp any](ctx context.Context, svc *Service, try func(replanned boo
 	}
 }
 
-func (svc *Service) tryPut(
-	ctx context.Context, w *write, embedder *putEmbedder, req *picketv1.PutDocumentsRequest, replanned bool,
-) (*picketv1.PutDocumentsResponse, error) {
+func (svc *Service) tryPut(ctx context.Context, moves *mover, embedder *putEmbedder, replanned bool) (*picketv1.PutDocumentsResponse, error) {
+	w, req := moves.put, moves.req
 	if err := svc.refuseOverUnchecked(ctx, req.Documents); err != nil {
 		return nil, err
 	}
-	planner := svc.loadingSinceArrival()
-	if replanned {
-		planner = svc.Loading()
-	}
-	var plan *loading.Plan
-	err := admission.Compute(ctx, 0, func(ctx context.Context) (err error) {
-		plan, err = planner.Plan(ctx, req, replanned)
-		return err
-	})
+	plan, err := moves.plan(ctx, replanned)
 	if err != nil {
 		return nil, err
 	}
@@ -107,9 +99,6 @@ func (svc *Service) tryPut(
 	if docs, err = svc.addCopies(ctx, w, plan.Command, docs, replanned); err != nil {
 		return nil, err
 	}
-	if err := svc.carryRestrictions(ctx, w, req, plan); err != nil {
-		return nil, err
-	}
 	saved, result, err := svc.stageAndCommit(ctx, w, plan.Command, docs)
 	if err != nil {
 		return nil, err
@@ -117,7 +106,7 @@ func (svc *Service) tryPut(
 	if err := svc.storeLostAgain(ctx, req, result.Versions); err != nil {
 		return nil, err
 	}
-	if err := svc.noteStays(ctx, req, plan); err != nil {
+	if err := moves.noteStays(ctx, plan); err != nil {
 		return nil, err
 	}
 	return plan.Response(saved, result)

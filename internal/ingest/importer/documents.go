@@ -251,7 +251,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 			e.doc.FileIdentity = l.input.tree.FileIdentity(e.doc.GetId())
 		}
 		if !kind.files && !l.onlyExpiries && (len(e.doc.GetMovedFrom()) > 0 || e.doc.GetMovedAt() != nil) {
-			req.Load.RestrictionsCopied = true
+			req.Load.RestrictionsCopied = !l.isDenied
 		}
 		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be refused
 			e.doc.MovedFrom, e.doc.MovedAt = nil, nil

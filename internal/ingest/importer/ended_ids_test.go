@@ -156,6 +156,7 @@ func TestAReturnThatIsLoadedBeforeItsMoveStaysServedUnlessAPlainLineHasReplacedI
 func TestAMoveWithoutItsTextStillClosesTheNewID(t *testing.T) {
 	for way := range 8 {
 		s := newSite(t)
+		s.Carry = s.WritePermissions
 		s.importRecords("", record{id: "a", text: list("secret", "public")})
 		if way < 4 {
 			s.closeSomehow(way, "a")

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,7 +23,8 @@ import (
 )
 
 // Package feedmoves has the rules for a feed's moved_from and moved_at. An import writes what its moves close before all that
-// opens: first the permission store's copies, and then the moves without their text. The lines may then come in any order.
+// opens: the copies to ids in service, the moves without their text, and the copies that those then owe. The lines may then
+// come in any order. If the key may not copy restrictions, the gateway does that.
 
 var errMovesRefused = errors.New("no document was loaded and nothing was opened, but the load's other restrictions apply")
 
@@ -44,7 +46,7 @@ func (l *loader) readMoves(ctx context.Context) error {
 	}
 	records, stored, err := feedmoves.Describe(asked, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
 		resp, err := patiently(ctx, l.cluster.DescribeDocuments, req)
-		l.takesMoves = resp.GetTakesMoves()
+		l.takesMoves, l.movesOweCopies = resp.GetTakesMoves(), resp.GetMovesOweCopies()
 		return resp, err
 	})
 	if err != nil {
@@ -80,10 +82,85 @@ func (l *loader) setting(named map[string]bool) feedmoves.Setting {
 	return s
 }
 
-// endOldIDs records the input's moves without their text. It follows the permission store's copies.
+// feedCopies returns the copies that come before the moves are recorded, or those that follow the import's rows.
+func (l *loader) feedCopies(placed bool) (copies []*picketv1.CopyRestrictions) {
+	if !placed && l.movesOweCopies {
+		return feedmoves.CopiesAhead(l.renumbered)
+	}
+	for _, r := range l.renumbered {
+		copies = append(copies, r.Copy(placed))
+	}
+	return copies
+}
+
+// endOldIDs records the input's moves without their text, and makes the copies that they then owe.
 func (l *loader) endOldIDs(ctx context.Context) error {
-	var docs []*picketv1.Document
-	for _, id := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
+	lines := l.dueMoves()
+	err := l.sendMoves(ctx, lines, false)
+	if connect.CodeOf(err) == connect.CodePermissionDenied { // they name ids beyond the key
+		moved := map[string]bool{}
+		for _, r := range l.renumbered {
+			moved[r.To] = true
+		}
+		l.strand(moved)
+		l.renumbered = nil
+		return nil
+	}
+	if err == nil && l.movesOweCopies && !l.isDenied {
+		err = l.carry(ctx, feedmoves.CopiesOwed(l.renumbered))
+	}
+	if l.isDenied {
+		l.renumbered = nil
+	}
+	if l.movesOweCopies && !l.isDenied {
+		l.owingMoves = lines
+	}
+	return err
+}
+
+// prepareHosts comes before the ids in service get their text, and before the rows that grant. It returns the rest of those.
+func (l *loader) prepareHosts(ctx context.Context, grants []rules.Step) ([]rules.Step, error) {
+	rest, err := l.placeNewOldIDs(ctx, grants)
+	if err != nil {
+		return nil, err
+	}
+	return rest, l.payCopies(ctx, onlyStored)
+}
+
+// prepareNewIDs follows all rows, and comes before the other ids get their text.
+func (l *loader) prepareNewIDs(ctx context.Context) error {
+	if err := l.closeWaitingHosts(ctx); err != nil {
+		return err
+	}
+	if err := l.carryRestrictions(ctx, true); err != nil {
+		return err
+	}
+	return l.payCopies(ctx, all)
+}
+
+// payCopies tells the version store that moves have had all their copies, and so lets their text in.
+// Ids in service have had theirs before the rows that grant, and the others only once those have placed them.
+func (l *loader) payCopies(ctx context.Context, which selection) error {
+	isServed := map[string]bool{}
+	for _, r := range l.renumbered {
+		isServed[r.To] = r.IsServed
+	}
+	var paid []*picketv1.Document
+	l.owingMoves = slices.DeleteFunc(l.owingMoves, func(line *picketv1.Document) bool {
+		isPaid := which != onlyStored || isServed[line.GetId()]
+		if isPaid {
+			paid = append(paid, line)
+		}
+		return isPaid
+	})
+	return l.sendMoves(ctx, paid, true)
+}
+
+// dueMoves returns the lines with moves to record, with nothing else. The earliest come first, as their copies do.
+func (l *loader) dueMoves() (lines []*picketv1.Document) {
+	ids := slices.Sorted(maps.Keys(l.input.movedFrom))
+	slices.SortStableFunc(ids, func(a, b string) int { return cmp.Compare(l.input.movedAt[a], l.input.movedAt[b]) })
+	for _, id := range ids {
 		doc := &picketv1.Document{Id: id}
 		for _, m := range l.feed.Due(id) {
 			if !l.feed.OnlyDates(m) { // only its line shows that
@@ -93,14 +170,20 @@ func (l *loader) endOldIDs(ctx context.Context) error {
 		if at := l.input.movedAt[id]; at != feedmoves.Undated {
 			doc.MovedAt = timestamppb.New(time.UnixMicro(at))
 		}
-		if len(doc.MovedFrom) > 0 && !l.stranded[id] {
-			docs = append(docs, doc)
+		if len(doc.MovedFrom) > 0 {
+			lines = append(lines, doc)
 		}
 	}
-	for some := range slices.Chunk(docs, batchItems) {
+	return lines
+}
+
+func (l *loader) sendMoves(ctx context.Context, lines []*picketv1.Document, areCopiedSince bool) error {
+	for some := range slices.Chunk(lines, batchItems) {
 		_, err := patiently(ctx, l.cluster.PutDocuments, &picketv1.PutDocumentsRequest{
 			Documents: some, RequestId: rand.Text(),
-			Load: &picketv1.Load{Source: l.sourceName(), OnlyMoves: true, RestrictionsCopied: true, Rerunnable: true},
+			Load: &picketv1.Load{
+				Source: l.sourceName(), OnlyMoves: true, RestrictionsCopied: !l.isDenied, CopiedSinceRecorded: areCopiedSince, Rerunnable: true,
+			},
 		})
 		if l.noteWrite(err); err != nil {
 			return err

@@ -25,6 +25,10 @@ type moves struct {
 	renumbered []feedmoves.Renumbering
 	// feed has the moves that feeds declare.
 	feed *feedmoves.Load
+	// movesOweCopies is as in picket.v1.DescribeDocumentsResponse.
+	movesOweCopies bool
+	// owingMoves has the lines whose moves payCopies has yet to report.
+	owingMoves []*picketv1.Document
 	// lateCuts are recorded after the puts, unless some have been left to another key.
 	lateCuts []*picketv1.Transfer
 	// successors is the files that stand where one has moved away from. They are put last: until
@@ -103,10 +107,10 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 			file.MovedTo = ""
 		}
 	}
-	l.warnOfRenumbered()
 	if err := l.endOldIDs(ctx); err != nil {
 		return err
 	}
+	l.warnOfRenumbered()
 	l.lateCuts = plan.PutOffCuts()
 	return l.withdraw(ctx, plan)
 }
@@ -148,7 +152,10 @@ func (l *loader) withdraw(ctx context.Context, plan *tree.Plan) error {
 // carryRestrictions gives the moved files and folders what closed their old ids. placed
 // says that the import's rows are written, so that all of them are in their new folders.
 func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
-	copies := l.copiesFor(placed)
+	return l.carry(ctx, l.copiesFor(placed))
+}
+
+func (l *loader) carry(ctx context.Context, copies []*picketv1.CopyRestrictions) error {
 	changed, err := l.copyRestrictions(ctx, copies)
 	for i, c := range copies[:len(changed)] {
 		if changed[i] {
@@ -169,9 +176,13 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 			moved[carry.From] = true // only the giver's stored version shows a later run that the text has left
 		}
 	}
-	for _, r := range l.renumbered {
-		moved[r.To] = true
-	}
+	l.strand(moved)
+	return nil
+}
+
+// strand leaves some ids to another key.
+func (l *loader) strand(moved map[string]bool) {
+	maps.Copy(moved, l.stranded)
 	if len(moved) > 0 {
 		l.stranded, l.unmovable = moved, fmt.Errorf("these files are not loaded, because they or their text "+
 			"came from another place: %s. "+
@@ -179,7 +190,6 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 			"To finish, import again with a key that has the scope permissions as well as documents",
 			some(slices.Sorted(maps.Keys(moved)), len(moved)))
 	}
-	return nil
 }
 
 // copiesFor lists what the permission store must learn of the plan.
@@ -219,10 +229,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 			}
 		}
 	}
-	for _, r := range l.renumbered {
-		copies = append(copies, r.Copy(placed))
-	}
-	return copies
+	return append(copies, l.feedCopies(placed)...)
 }
 
 // finishMoves also copies the walls that went up at the old places while the import ran.

@@ -35,6 +35,8 @@ type site struct {
 	// documentsOnly takes the scope permissions away. around, if set, makes each of an import's writes.
 	documentsOnly bool
 	around        func(write func() error) error
+	// beforePermissions, if set, may fail an import's write of permissions.
+	beforePermissions func() error
 	// sendsEndedIDs says that the feed has lines for ids that text has left. An import may fail for those, and for nothing else.
 	sendsEndedIDs bool
 }
@@ -99,6 +101,11 @@ func (s *site) WritePermissions(
 ) (*picketv1.WritePermissionsResponse, error) {
 	if s.documentsOnly {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("no such scope"))
+	}
+	if s.beforePermissions != nil {
+		if err := s.beforePermissions(); err != nil {
+			return nil, err
+		}
 	}
 	return hooked(ctx, s, s.permissions.WritePermissions, req)
 }

@@ -130,7 +130,12 @@ func (s *Store) PutDocuments(
 	command := &wire.Command{RequestId: req.GetRequestId(), Fingerprint: digest[:]}
 	for again := false; ; again = true {
 		plan, err := s.Plan(ctx, req, again)
-		if err != nil {
+		if err == nil && plan.Recording != nil {
+			plan, err = s.record(ctx, req, plan)
+		}
+		if refusal.ReasonOf(err) == versions.Replan {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if err := s.carry(ctx, plan.Copies()); err != nil {
@@ -157,6 +162,24 @@ func (s *Store) PutDocuments(
 			return nil, err
 		}
 	}
+}
+
+// record makes a plan's moves take effect, and returns the next plan.
+func (s *Store) record(ctx context.Context, req *picketv1.PutDocumentsRequest, first *loading.Plan) (*loading.Plan, error) {
+	err := s.carry(ctx, first.Copies())
+	if err == nil && s.BeforeCommit != nil {
+		err = s.BeforeCommit()
+	}
+	if err != nil {
+		return nil, err
+	}
+	saved, _, err := s.Commit(first.Recording)
+	if err != nil {
+		return nil, err
+	}
+	at, err := s.Backend.Point(saved)
+	require.NoError(s.t, err)
+	return s.PlanAfter(ctx, req, first, at.Revision)
 }
 
 // PatchDocuments is that of the API.

@@ -19,6 +19,10 @@ type Renumbering struct {
 	WillStay bool
 	// IsHost says that the new id has had a document, and so may have rows that were written for other text.
 	IsHost bool
+	// IsServed says that the new id has a document in service, which may have the text already.
+	IsServed bool
+	// OwesCopy says that no copy has been made since the move took effect, if it has.
+	OwesCopy bool
 	// IsSole says that the document had the old id last, and is made of no other.
 	IsSole bool
 	// BringsText says that the old id has had a document.
@@ -43,7 +47,7 @@ type Setting struct {
 	Placed  map[string]bool
 }
 
-// Renumberings returns what the permission store must learn before the load's moves are recorded, in order.
+// Renumberings returns what the permission store must learn of the load's moves, in order.
 func (l *Load) Renumberings(setting Setting) (found []Renumbering) {
 	for _, id := range slices.Sorted(maps.Keys(l.lines)) {
 		if before, after := l.StandingOf(id), l.standingAfter(id); before.HasEnded() && !after.HasEnded() && l.records[id].GetLeftAt() != 0 {
@@ -111,11 +115,15 @@ func (l *Load) hasHadText(id string) bool {
 	return l.records[id] != nil && !l.records[id].GetPlaceholder()
 }
 
+func (l *Load) isServed(id string) bool { return l.hasHadText(id) && !l.stored(id).HasEnded() }
+
+func (l *Load) owesCopy(m *picketv1.Move) bool { return l.isNew[m] || m.OwesCopy }
+
 func (l *Load) renumbering(m *picketv1.Move, to string, at int64, setting Setting) Renumbering {
 	_, isInLoad := l.lines[m.From]
 	r := Renumbering{
 		From: m.From, To: to, At: at, EndsAt: m.EndsAt, Stays: l.stored(m.From).Outlasts(m.EndsAt),
-		IsHost: l.hasHadText(to), BringsText: l.hasHadText(m.From),
+		IsServed: l.isServed(to), OwesCopy: l.owesCopy(m), IsHost: l.hasHadText(to), BringsText: l.hasHadText(m.From),
 		IsAgain: slices.ContainsFunc(l.from[to], func(back *picketv1.Move) bool { return back.To == m.From }) ||
 			slices.ContainsFunc(l.from[m.From], func(other *picketv1.Move) bool { return other != m && other.To == to }),
 	}
@@ -179,7 +187,9 @@ func (l *Load) unnamed(m *picketv1.Move) (found []Renumbering) {
 		_, isInLoad := l.lines[id]
 		if !isInLoad && !slices.Contains(l.lines[m.To].From, id) && l.hasHadText(id) && !l.StandingOf(id).HasEnded() {
 			isHost := l.hasHadText(m.To)
-			found = append(found, Renumbering{From: id, To: m.To, IsHost: isHost, BringsText: isHost, IsUnnamed: true})
+			found = append(found, Renumbering{
+				From: id, To: m.To, IsServed: l.isServed(m.To), OwesCopy: l.owesCopy(m), IsHost: isHost, BringsText: isHost, IsUnnamed: true,
+			})
 		}
 	}
 	return found
@@ -198,6 +208,27 @@ func (r Renumbering) Copy(placed bool) *picketv1.CopyRestrictions {
 	c.Named = r.IsHost && r.BringsText && (r.IsAgain || !r.AwaitsRefiling)
 	c.Anew = r.IsHost && r.BringsText && r.IsAgain && !placed // the grants that come in between are for the new text
 	return c
+}
+
+// CopiesAhead returns the copies that come before the moves are recorded. An id in service can't wait for those that follow,
+// since a late move's text is there already. Such a copy only closes, so a move that is never recorded leaves no grant.
+func CopiesAhead(all []Renumbering) (copies []*picketv1.CopyRestrictions) {
+	for _, r := range all {
+		if r.IsServed && r.OwesCopy {
+			copies = append(copies, r.Copy(false))
+		}
+	}
+	return copies
+}
+
+// CopiesOwed returns the first copies after the moves are recorded.
+func CopiesOwed(all []Renumbering) (copies []*picketv1.CopyRestrictions) {
+	for _, r := range all {
+		c := r.Copy(false)
+		c.Afresh = r.OwesCopy
+		copies = append(copies, c)
+	}
+	return copies
 }
 
 // copiesAtOnce is the most changes that a request may have.

@@ -6,6 +6,8 @@
 //  1. A move ends its old id. The id serves again only by a line that proves itself newer: see [Standing] and [Load.Judge].
 //  2. What closes an ended id closes every id that its text went to: see [Graph]. Nothing passes backwards, or from an id
 //     in service.
+//  3. A move takes effect at one point, its record in the version store. The old id's restrictions are copied after that, and
+//     only then does the new id take text: see [CopiesAhead] and [CopiesOwed].
 package feedmoves
 
 import (

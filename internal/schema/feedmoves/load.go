@@ -23,7 +23,7 @@ type Load struct {
 	records map[string]*picketv1.StoredDocument
 	// from has the stored moves and the new ones, by their old id.
 	from map[string][]*picketv1.Move
-	// due has the lines' moves that are new or pending, by their new id.
+	// due has the lines' moves that are new or pending, or that owe their copies, by their new id.
 	due map[string][]*picketv1.Move
 	// dating has those that only give a time, or a shorter way, to what was loaded before.
 	dating map[*picketv1.Move]bool
@@ -55,7 +55,7 @@ func NewLoad(lines map[string]Line, records map[string]*picketv1.StoredDocument,
 func (l *Load) declare(from, to string, earlier []*picketv1.Move) {
 	line := l.lines[to]
 	if i := slices.IndexFunc(earlier, func(m *picketv1.Move) bool { return IsRepeat(line.At, m.At) }); i >= 0 {
-		if earlier[i].Pending {
+		if earlier[i].Pending || earlier[i].OwesCopy {
 			l.due[to] = append(l.due[to], earlier[i])
 		}
 		return
@@ -94,6 +94,9 @@ func (l *Load) MovesFrom(id string) []*picketv1.Move { return l.from[id] }
 
 // Due returns a line's moves that no line has brought before.
 func (l *Load) Due(to string) []*picketv1.Move { return l.due[to] }
+
+// IsUnrecorded reports whether a due move passes something on, and has yet to take effect.
+func (l *Load) IsUnrecorded(m *picketv1.Move) bool { return l.isNew[m] && !l.dating[m] }
 
 // OnlyDates reports whether a due move tells again how an unchanged document has come to its id: with a time now, or
 // from an earlier id. It passes on nothing again.

@@ -73,6 +73,9 @@ func ParseDeclaredKey(key []byte) (from, to string) {
 	return from, string(rest)
 }
 
+// OwedCopiesKey holds the wire.OwedCopies of a new id. The digit is the version of its format.
+func OwedCopiesKey(to string) []byte { return ofDocument("c1", to) }
+
 // OldIDOf returns the first id in the key of a link or a move.
 func OldIDOf(key []byte) string {
 	from, _ := ParseDeclaredKey(key)

@@ -28,6 +28,9 @@ func checkLoad(load *picketv1.Load) error {
 	if load.GetOnlyMoves() && (load.GetFiles() || load.GetOnlyExpiries()) {
 		return errors.New("load.only_moves goes with neither files nor only_expiries")
 	}
+	if load.GetCopiedSinceRecorded() && (!load.GetOnlyMoves() || !load.GetRestrictionsCopied()) {
+		return errors.New("load.copied_since_recorded needs only_moves and restrictions_copied")
+	}
 	const mostPatchedKeys = 16
 	if keys := len(load.GetPatchedKeys()); keys > mostPatchedKeys || keys > 0 && !load.GetFiles() {
 		return fmt.Errorf("load.patched_keys needs files, and may have %d", mostPatchedKeys)

@@ -361,9 +361,12 @@ type Version struct {
 	// What line_at was when a line of the id last named an expiry, or none.
 	ExpiryLineAt int64 `protobuf:"varint,124,opt,name=expiry_line_at,json=expiryLineAt,proto3" json:"expiry_line_at,omitempty"`
 	// From protocol 9: the last word of each feed that has had the id. Only the store changes these.
-	Feeds         []*FeedWord `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Feeds []*FeedWord `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	// From protocol 9: the last revision that wrote the record only for moves without their lines, and written before those.
+	MovesWritten       uint64 `protobuf:"varint,210,opt,name=moves_written,json=movesWritten,proto3" json:"moves_written,omitempty"`
+	WrittenBeforeMoves uint64 `protobuf:"varint,211,opt,name=written_before_moves,json=writtenBeforeMoves,proto3" json:"written_before_moves,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -814,6 +817,20 @@ func (x *Version) GetFeeds() []*FeedWord {
 		return x.Feeds
 	}
 	return nil
+}
+
+func (x *Version) GetMovesWritten() uint64 {
+	if x != nil {
+		return x.MovesWritten
+	}
+	return 0
+}
+
+func (x *Version) GetWrittenBeforeMoves() uint64 {
+	if x != nil {
+		return x.WrittenBeforeMoves
+	}
+	return 0
 }
 
 // What a source has last said of an id. See package feedgate.
@@ -2050,8 +2067,10 @@ type VersionCommand struct {
 	// Any other that gets marks is withdrawn.
 	Screened []string `protobuf:"bytes,121,rep,name=screened,proto3" json:"screened,omitempty"`
 	// From protocol 9: the feed that the puts and the rows come from.
-	Feed          *FeedLoad  `protobuf:"bytes,150,opt,name=feed,proto3" json:"feed,omitempty"`
-	Rows          []*FeedRow `protobuf:"bytes,151,rep,name=rows,proto3" json:"rows,omitempty"`
+	Feed *FeedLoad  `protobuf:"bytes,150,opt,name=feed,proto3" json:"feed,omitempty"`
+	Rows []*FeedRow `protobuf:"bytes,151,rep,name=rows,proto3" json:"rows,omitempty"`
+	// From protocol 9: the moves whose restrictions have been copied since they were recorded. They have only from, to and at.
+	Copied        []*VersionCommand_FeedMove `protobuf:"bytes,210,rep,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2229,6 +2248,13 @@ func (x *VersionCommand) GetFeed() *FeedLoad {
 func (x *VersionCommand) GetRows() []*FeedRow {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *VersionCommand) GetCopied() []*VersionCommand_FeedMove {
+	if x != nil {
+		return x.Copied
 	}
 	return nil
 }
@@ -3014,6 +3040,51 @@ func (x *DeclaredMoves) GetWhole() bool {
 	return false
 }
 
+// The moves to one id that owe their copies. They have only from, to and at.
+type OwedCopies struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Moves         []*VersionCommand_FeedMove `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwedCopies) Reset() {
+	*x = OwedCopies{}
+	mi := &file_picket_wire_records_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwedCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwedCopies) ProtoMessage() {}
+
+func (x *OwedCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwedCopies.ProtoReflect.Descriptor instead.
+func (*OwedCopies) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *OwedCopies) GetMoves() []*VersionCommand_FeedMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
 type BackupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -3030,7 +3101,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3113,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3126,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{25}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -3117,7 +3188,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3200,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3268,7 @@ type PermissionPin_KeptLevel struct {
 
 func (x *PermissionPin_KeptLevel) Reset() {
 	*x = PermissionPin_KeptLevel{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3280,7 @@ func (x *PermissionPin_KeptLevel) String() string {
 func (*PermissionPin_KeptLevel) ProtoMessage() {}
 
 func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3343,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3355,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3535,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3547,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3815,7 @@ type VersionCommand_FeedMove struct {
 
 func (x *VersionCommand_FeedMove) Reset() {
 	*x = VersionCommand_FeedMove{}
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3827,7 @@ func (x *VersionCommand_FeedMove) String() string {
 func (*VersionCommand_FeedMove) ProtoMessage() {}
 
 func (x *VersionCommand_FeedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3903,7 @@ type VersionCommand_Proof struct {
 
 func (x *VersionCommand_Proof) Reset() {
 	*x = VersionCommand_Proof{}
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +3915,7 @@ func (x *VersionCommand_Proof) String() string {
 func (*VersionCommand_Proof) ProtoMessage() {}
 
 func (x *VersionCommand_Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +3961,7 @@ type VersionCommand_Move struct {
 
 func (x *VersionCommand_Move) Reset() {
 	*x = VersionCommand_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3973,7 @@ func (x *VersionCommand_Move) String() string {
 func (*VersionCommand_Move) ProtoMessage() {}
 
 func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,14 +4032,16 @@ type VersionCommand_CopyOf struct {
 	// 0 is that new version.
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// As in KeptVersion.
-	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	// From protocol 9: the command's moves end the id, so the copy is made whatever becomes of put.
+	Ended         bool `protobuf:"varint,210,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4053,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,6 +4097,13 @@ func (x *VersionCommand_CopyOf) GetSince() uint64 {
 	return 0
 }
 
+func (x *VersionCommand_CopyOf) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
 // Places a hold, purges or sweeps. With none of those, it ends a hold at some minute.
 type VersionCommand_Retention struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -4040,7 +4120,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4132,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4208,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[35]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4220,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[35]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4307,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[36]
+	mi := &file_picket_wire_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4319,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[36]
+	mi := &file_picket_wire_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4408,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[37]
+	mi := &file_picket_wire_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4420,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[37]
+	mi := &file_picket_wire_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4500,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[38]
+	mi := &file_picket_wire_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4512,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[38]
+	mi := &file_picket_wire_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4573,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[39]
+	mi := &file_picket_wire_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4505,7 +4585,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[39]
+	mi := &file_picket_wire_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4631,7 @@ type DeclaredMoves_Move struct {
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[40]
+	mi := &file_picket_wire_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4643,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[40]
+	mi := &file_picket_wire_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4712,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x82\x11\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xdb\x11\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -4703,7 +4783,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
 	"\vplaceholder\x18{ \x01(\bR\vplaceholder\x12$\n" +
 	"\x0eexpiry_line_at\x18| \x01(\x03R\fexpiryLineAt\x12,\n" +
-	"\x05feeds\x18\x96\x01 \x03(\v2\x15.picket.wire.FeedWordR\x05feeds\"?\n" +
+	"\x05feeds\x18\x96\x01 \x03(\v2\x15.picket.wire.FeedWordR\x05feeds\x12$\n" +
+	"\rmoves_written\x18\xd2\x01 \x01(\x04R\fmovesWritten\x121\n" +
+	"\x14written_before_moves\x18\xd3\x01 \x01(\x04R\x12writtenBeforeMoves\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -4847,7 +4929,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	" \x01(\tR\x06leftBy\x12\x18\n" +
 	"\adropped\x18\v \x01(\bR\adropped\x12\x18\n" +
 	"\aremoved\x18\f \x01(\bR\aremoved\x12!\n" +
-	"\flowered_from\x18\r \x01(\rR\vloweredFrom\"\xd4\x1d\n" +
+	"\flowered_from\x18\r \x01(\rR\vloweredFrom\"\xaa\x1e\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -4871,7 +4953,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05moves\x18x \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x05moves\x12\x1a\n" +
 	"\bscreened\x18y \x03(\tR\bscreened\x12*\n" +
 	"\x04feed\x18\x96\x01 \x01(\v2\x15.picket.wire.FeedLoadR\x04feed\x12)\n" +
-	"\x04rows\x18\x97\x01 \x03(\v2\x14.picket.wire.FeedRowR\x04rows\x1a\xaf\t\n" +
+	"\x04rows\x18\x97\x01 \x03(\v2\x14.picket.wire.FeedRowR\x04rows\x12=\n" +
+	"\x06copied\x18\xd2\x01 \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x06copied\x1a\xaf\t\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -4931,12 +5014,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x19\n" +
 	"\x05first\x18\x04 \x01(\x04H\x00R\x05first\x88\x01\x01\x12\x14\n" +
 	"\x05dates\x18\x05 \x01(\bR\x05datesB\b\n" +
-	"\x06_first\x1ae\n" +
+	"\x06_first\x1a|\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x03put\x18\x02 \x01(\rH\x00R\x03put\x88\x01\x01\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05sinceB\x06\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x15\n" +
+	"\x05ended\x18\xd2\x01 \x01(\bR\x05endedB\x06\n" +
 	"\x04_put\x1a\xcb\x01\n" +
 	"\tRetention\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
@@ -5075,7 +5159,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x18\n" +
 	"\aawaited\x18\x05 \x01(\bR\aawaited\x12\x17\n" +
 	"\aends_at\x18\x06 \x01(\x03R\x06endsAt\x12\x18\n" +
-	"\apending\x18\a \x01(\bR\apending\"\x9b\x01\n" +
+	"\apending\x18\a \x01(\bR\apending\"H\n" +
+	"\n" +
+	"OwedCopies\x12:\n" +
+	"\x05moves\x18\x01 \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x05moves\"\x9b\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -5097,7 +5184,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(FeedWord_State)(0),              // 1: picket.wire.FeedWord.State
@@ -5128,26 +5215,27 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*PurgeRecord)(nil),              // 26: picket.wire.PurgeRecord
 	(*MoveRecord)(nil),               // 27: picket.wire.MoveRecord
 	(*DeclaredMoves)(nil),            // 28: picket.wire.DeclaredMoves
-	(*BackupRecord)(nil),             // 29: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 30: picket.wire.RawWrite.Entry
-	(*PermissionPin_KeptLevel)(nil),  // 31: picket.wire.PermissionPin.KeptLevel
-	(*PermissionPin_Wish)(nil),       // 32: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 33: picket.wire.VersionCommand.Put
-	(*VersionCommand_FeedMove)(nil),  // 34: picket.wire.VersionCommand.FeedMove
-	(*VersionCommand_Proof)(nil),     // 35: picket.wire.VersionCommand.Proof
-	(*VersionCommand_Move)(nil),      // 36: picket.wire.VersionCommand.Move
-	(*VersionCommand_CopyOf)(nil),    // 37: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 38: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 39: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 40: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 41: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 42: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 43: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 44: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 45: picket.wire.Answer
-	(*GivenDeparture)(nil),           // 46: picket.wire.GivenDeparture
-	(*Leaver)(nil),                   // 47: picket.wire.Leaver
-	(*Point)(nil),                    // 48: picket.wire.Point
+	(*OwedCopies)(nil),               // 29: picket.wire.OwedCopies
+	(*BackupRecord)(nil),             // 30: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 31: picket.wire.RawWrite.Entry
+	(*PermissionPin_KeptLevel)(nil),  // 32: picket.wire.PermissionPin.KeptLevel
+	(*PermissionPin_Wish)(nil),       // 33: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 34: picket.wire.VersionCommand.Put
+	(*VersionCommand_FeedMove)(nil),  // 35: picket.wire.VersionCommand.FeedMove
+	(*VersionCommand_Proof)(nil),     // 36: picket.wire.VersionCommand.Proof
+	(*VersionCommand_Move)(nil),      // 37: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 38: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 39: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 40: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 41: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 42: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 43: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 44: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 45: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 46: picket.wire.Answer
+	(*GivenDeparture)(nil),           // 47: picket.wire.GivenDeparture
+	(*Leaver)(nil),                   // 48: picket.wire.Leaver
+	(*Point)(nil),                    // 49: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -5160,51 +5248,53 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	2,  // 7: picket.wire.FeedRow.kind:type_name -> picket.wire.FeedRow.Kind
 	9,  // 8: picket.wire.LabelErasure.chunks:type_name -> picket.wire.ChunkSeal
 	4,  // 9: picket.wire.Debt.version:type_name -> picket.wire.Version
-	30, // 10: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	31, // 10: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	14, // 11: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	30, // 12: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	45, // 13: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	31, // 12: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
+	46, // 13: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
 	17, // 14: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
 	16, // 15: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
-	46, // 16: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
-	47, // 17: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
-	32, // 18: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	32, // 19: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	31, // 20: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
-	33, // 21: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	42, // 22: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	43, // 23: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	47, // 16: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
+	48, // 17: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
+	33, // 18: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	33, // 19: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	32, // 20: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
+	34, // 21: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	43, // 22: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	44, // 23: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
 	14, // 24: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	39, // 25: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	40, // 26: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	41, // 27: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	38, // 28: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	45, // 29: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	34, // 30: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
+	40, // 25: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	41, // 26: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	42, // 27: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	39, // 28: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	46, // 29: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	35, // 30: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
 	6,  // 31: picket.wire.VersionCommand.feed:type_name -> picket.wire.FeedLoad
 	7,  // 32: picket.wire.VersionCommand.rows:type_name -> picket.wire.FeedRow
-	26, // 33: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	25, // 34: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	3,  // 35: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	44, // 36: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	4,  // 37: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	4,  // 38: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	4,  // 39: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	48, // 40: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	37, // 41: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	36, // 42: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	4,  // 43: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	35, // 44: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
-	25, // 45: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	26, // 46: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	48, // 47: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	4,  // 48: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	11, // 49: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	35, // 33: picket.wire.VersionCommand.copied:type_name -> picket.wire.VersionCommand.FeedMove
+	26, // 34: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	25, // 35: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	3,  // 36: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	45, // 37: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	4,  // 38: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	4,  // 39: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	35, // 40: picket.wire.OwedCopies.moves:type_name -> picket.wire.VersionCommand.FeedMove
+	4,  // 41: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	49, // 42: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	38, // 43: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	37, // 44: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	4,  // 45: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	36, // 46: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
+	25, // 47: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	26, // 48: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	49, // 49: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	4,  // 50: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	11, // 51: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -5219,22 +5309,22 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[3].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[32].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[31].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[33].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[35].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[37].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[34].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[36].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[38].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[39].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A feed may move text to an id that is in service: it merges two documents, or gives a number to another. That id's
@@ -30,6 +31,25 @@ type arrival struct {
 
 func (w *writer) isNamedMove(from, to string) bool {
 	return w.isUsed(keys.Derived.Key(heardPrefix)) && w.has(indexKey(heardPrefix, to, from))
+}
+
+// forgetEarlierCopies comes before a request's changes. A copy that came before its move took effect has only closed the new
+// id early, and must not pass for the move.
+func (w *writer) forgetEarlierCopies() {
+	if w.tx.Protocol() < wire.MendsProtocol {
+		return
+	}
+	for _, change := range w.req.Changes {
+		c := change.GetCopyRestrictions()
+		if !c.GetAfresh() {
+			continue
+		}
+		for _, key := range [][]byte{indexKey(heardPrefix, c.To, c.From), indexKey(prefixOf(c), c.From, c.To)} {
+			if w.has(key) {
+				w.delete(key)
+			}
+		}
+	}
 }
 
 // findArrivals comes before a request's changes.

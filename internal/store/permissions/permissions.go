@@ -182,6 +182,7 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	if w.req.CheckEffect {
 		w.details.RemovedWallsOnly = w.isWallsOnly(w.req.Changes[0].GetRemove())
 	}
+	w.forgetEarlierCopies()
 	arrivals := w.findArrivals()
 	for i, change := range w.req.Changes {
 		result.Changed[i] = w.applyWithPin(change)

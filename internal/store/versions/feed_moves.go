@@ -23,6 +23,8 @@ type mover struct {
 	puts map[string]*wire.VersionCommand_Put
 	// due has the moves that the command records or settles.
 	due []dueMove
+	// recorded has those that are new, and that lack their lines.
+	recorded []*wire.VersionCommand_FeedMove
 }
 
 type dueMove struct {
@@ -46,6 +48,7 @@ func (w *writer) beginMoves(cmd *wire.VersionCommand) *mover {
 			m.puts[p.Id] = p
 		}
 	}
+	w.onlyMoves = w.tx.Protocol() >= wire.MendsProtocol && !slices.ContainsFunc(cmd.Moves, hasLine)
 	w.linking.movedFrom = map[string][]string{}
 	for _, move := range cmd.Moves {
 		w.linking.movedFrom[move.To] = append(w.linking.movedFrom[move.To], move.From)
@@ -83,6 +86,9 @@ func (m *mover) record(move *wire.VersionCommand_FeedMove) {
 		record.Moves = append(record.Moves, &wire.DeclaredMoves_Move{At: move.At, EndsAt: d.endsAt, Last: d.left.Number, Pending: true})
 		record.From, record.Whole = &wire.Version{Number: d.left.Number, Digest: d.left.Digest}, false
 		m.setMessage(keys.DeclaredKey(move.From, move.To), record)
+		if move.Pending && d.passes {
+			m.recorded = append(m.recorded, &wire.VersionCommand_FeedMove{From: move.From, To: move.To, At: move.At})
+		}
 	case stored.Pending && !move.Pending:
 		d.endsAt, d.passes = stored.EndsAt, standing.HasEnded()
 	default:
@@ -90,6 +96,8 @@ func (m *mover) record(move *wire.VersionCommand_FeedMove) {
 	}
 	m.due = append(m.due, d)
 }
+
+func hasLine(move *wire.VersionCommand_FeedMove) bool { return !move.Pending }
 
 func findMove(record *wire.DeclaredMoves, at int64) *wire.DeclaredMoves_Move {
 	if i := slices.IndexFunc(record.Moves, func(m *wire.DeclaredMoves_Move) bool { return feedmoves.IsRepeat(at, m.At) }); i >= 0 {

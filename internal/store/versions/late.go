@@ -27,6 +27,9 @@ func (w *writer) guardPut(p *wire.VersionCommand_Put, latest *wire.Version) {
 	if keys.Postpones(latest.Expires, p.Version.Expires) {
 		closed = max(closed, latest.ExpiryWritten)
 	}
+	if p.WholeRecord && !p.Patch {
+		closed = ButForMoves(latest, closed)
+	}
 	switch {
 	case p.BasedOn != nil:
 		w.expectNoneSince(p.Id, p.BasedOn, closed)
@@ -87,7 +90,7 @@ func (w *writer) guardExpiry(id string, latest *wire.Version, expires *int64) {
 func (w *writer) checkConfirmed(seen *wire.VersionCommand_Seen) {
 	latest := w.load(seen.Id)
 	if w.expect(seen.Id, latest, seen.ExpectedVersion) && seen.BasedOn != nil && latest.Number > 0 {
-		w.expectNoneSince(seen.Id, seen.BasedOn, latest.Written)
+		w.expectNoneSince(seen.Id, seen.BasedOn, ButForMoves(latest, latest.Written))
 	}
 	w.confirm(seen.Id)
 }

@@ -112,5 +112,6 @@ func (w *writer) save(id string, v *wire.Version) {
 	if !w.protocol2 {
 		w.storeMarksApart(id, v)
 	}
+	w.noteWrittenBeforeMoves(id, v)
 	w.setMessage(keys.VersionKey(id), v)
 }

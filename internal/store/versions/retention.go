@@ -37,7 +37,7 @@ func (w *writer) kept(key []byte) *wire.KeptVersion {
 // putCopy is put for a copy. numbers has what the command's earlier puts made.
 func (w *writer) putCopy(p *wire.VersionCommand_Put, numbers []uint64) (stored uint64) {
 	of, number := p.CopyOf, p.CopyOf.Number
-	if of.Put != nil {
+	if of.Put != nil && (!of.Ended || w.tx.Protocol() < wire.MendsProtocol) {
 		if int(*of.Put) >= len(numbers) || numbers[*of.Put] == 0 {
 			return 0
 		}

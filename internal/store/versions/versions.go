@@ -51,6 +51,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w.followTouches(cmd.Retracts)
 	review := w.beginReview(&cmd)
 	moves := w.beginMoves(&cmd)
+	w.trackOwedCopies(&cmd, moves.recorded)
 	w.placeClosings(&cmd)
 	learners := w.redirectChunks(&cmd)
 	w.followLinks(&cmd)
@@ -154,6 +155,8 @@ type writer struct {
 	linking linking
 	// held lists the stored documents that the command has brought a hold to.
 	held []string
+	// onlyMoves says that the command records moves without their lines. See written_before_moves.go.
+	onlyMoves bool
 	// confirmed says that the command has confirmed a document. See late.go.
 	confirmed bool
 	// protocol2 is set for an entry that release 0.1.1 or an earlier one left in the log. It must have the effect that it had

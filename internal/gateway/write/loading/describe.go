@@ -17,7 +17,6 @@ import (
 	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -62,8 +61,8 @@ func (s Service) DescribeDocuments(
 		return nil, err
 	}
 	if req.GetMoves() && len(req.GetDocumentIds()) > 0 {
-		resp.TakesMoves = found.endsIDs
-		if resp.Moves, err = versions.ReadMoves(s.getter(ctx), req.GetDocumentIds()); err != nil {
+		resp.TakesMoves, resp.MovesOweCopies = found.endsIDs, found.owesCopies
+		if resp.Moves, err = s.describeMoves(ctx, req.GetDocumentIds()); err != nil {
 			return nil, err
 		}
 	}

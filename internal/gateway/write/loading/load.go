@@ -292,7 +292,9 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 func (l *load) confirm() step {
 	seen := l.stored.seen(l.doc.GetId())
 	if seen.Confirms = true; !l.GetRerunnable() {
-		seen.ExpectedVersion = l.put.ExpectedVersion
+		if l.doc.GetExpectedVersion() != 0 || !l.latest.GetPlaceholder() {
+			seen.ExpectedVersion = l.put.ExpectedVersion
+		}
 		if !l.isOutdated() {
 			seen.BasedOn = l.put.BasedOn
 		}

@@ -86,6 +86,8 @@ type records struct {
 	moves requestMoves
 	// endsIDs says that the store's protocol is one in which moves end ids.
 	endsIDs bool
+	// owesCopies says that it is one in which a recorded move owes a copy.
+	owesCopies bool
 	// notesTouches says that every replica knows the fields for them.
 	notesTouches bool
 }
@@ -114,6 +116,7 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 		of: make(map[string]*wire.Version, len(resp.GetOps())),
 		at: token.PointOf(resp.GetPosition().GetPoint()), marksRead: map[string]bool{},
 		endsIDs: hasRules, notesTouches: hasRules, datesFeeds: datesFeeds(resp),
+		owesCopies: resp.GetPosition().ProtocolInForce() >= wire.MendsProtocol,
 	}
 	for _, op := range resp.GetOps() {
 		id, v := string(keys.Name(op.GetKey())), &wire.Version{}

@@ -46,9 +46,7 @@ func (s Service) readMoves(ctx context.Context, req *picketv1.PutDocumentsReques
 			named[id] = true
 		}
 	}
-	return feedmoves.Describe(named, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
-		return s.DescribeDocuments(ctx, req)
-	})
+	return feedmoves.Describe(named, s.describer(ctx))
 }
 
 // newRequestMoves goes by the records that the command will depend on. It takes only skipped_by from those that are told.

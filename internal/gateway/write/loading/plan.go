@@ -27,10 +27,14 @@ type Plan struct {
 	Command *wire.VersionCommand
 	// documents counts those puts. Copies may be added after them.
 	documents int
-	// inDoubt is explained in newcomers.go.
-	inDoubt []*picketv1.CopyRestrictions
-	// renumberings is what the permission store must learn of the moves.
-	renumberings []feedmoves.Renumbering
+	// Recording, if set, is the command that makes new moves take effect. It follows Copies, and Service.PlanAfter
+	// then gives the plan of the put.
+	Recording *wire.VersionCommand
+	// steps and stored are only for that.
+	steps  []step
+	stored records
+	// copies has the writes that Copies returns.
+	copies [][]*picketv1.PermissionChange
 	// moves is nil unless the gateway is to tell that store.
 	moves *feedmoves.Load
 }
@@ -73,6 +77,10 @@ type step struct {
 // Plan works out a validated request. Most documents have no retractions, so a plain put is
 // planned without reading the store unless it reinstates, or the store has sent it back (again).
 func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, again bool) (*Plan, error) {
+	return s.plan(ctx, req, again, recorded{})
+}
+
+func (s Service) plan(ctx context.Context, req *picketv1.PutDocumentsRequest, again bool, earlier recorded) (*Plan, error) {
 	docs := req.GetDocuments()
 	var stored records
 	var err error
@@ -92,7 +100,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 			return nil, err
 		}
 	}
-	steps, err := s.planAll(ctx, req, stored)
+	steps, err := s.planAll(ctx, req, stored, earlier)
 	if err != nil {
 		return nil, err
 	}
@@ -104,20 +112,16 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		return nil, err
 	}
 	askAboutDoubts(steps, plan.Command)
-	if req.GetLoad() == nil {
-		return plan, nil
+	if err := s.planCopies(ctx, plan, req, steps, stored, again); err != nil {
+		return nil, err
 	}
-	plan.inDoubt = copiesInDoubt(steps)
-	if !req.GetLoad().GetRestrictionsCopied() && len(declaring(req)) > 0 {
-		plan.moves = stored.moves.Load
-		if plan.renumberings, err = renumberingsOf(req, steps, stored); err != nil {
-			return nil, err
-		}
+	if req.GetLoad() == nil || plan.Recording != nil {
+		return plan, nil
 	}
 	if !req.GetLoad().GetReportsEnded() {
 		plan.Command.Refusal = endedAmong(steps)
 	}
-	return plan, s.screenTakers(ctx, stored, plan.Command)
+	return plan, s.screenTakers(ctx, stored, plan.Command, nil)
 }
 
 // readFor reads a request's documents, their givers, and the ids that its moves lead to.
@@ -164,7 +168,7 @@ func endedAmong(steps []step) string {
 }
 
 // planAll returns a step for each document.
-func (s Service) planAll(ctx context.Context, req *picketv1.PutDocumentsRequest, stored records) ([]step, error) {
+func (s Service) planAll(ctx context.Context, req *picketv1.PutDocumentsRequest, stored records, earlier recorded) ([]step, error) {
 	docs := req.GetDocuments()
 	steps := make([]step, len(docs))
 	defer admission.Pause(ctx)(0)
@@ -172,6 +176,10 @@ func (s Service) planAll(ctx context.Context, req *picketv1.PutDocumentsRequest,
 	for worker := range min(parallelDocuments, len(docs)) {
 		group.Go(func() (err error) {
 			for i := worker; i < len(docs) && err == nil; i += parallelDocuments {
+				if earlier.stillHolds(i, stored) {
+					steps[i] = earlier.steps[i]
+					continue
+				}
 				err = admission.Compute(ctx, docs[i].SizeVT()+len(stored.of[docs[i].GetId()].GetMarks()), func(ctx context.Context) (err error) {
 					steps[i], err = s.planDocument(ctx, req, docs[i], stored)
 					return err

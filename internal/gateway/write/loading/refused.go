@@ -1,11 +1,13 @@
 package loading
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
 )
 
 // keepOutUnwritten sees to it that the text of puts that will make no version is neither embedded nor staged. That is all
@@ -37,6 +39,9 @@ func foreseenConflicts(steps []step, stored records) (conflicts []string) {
 		if expected, number := s.confirmed, stored.of[s.put.Id].GetNumber(); expected != nil && expected.ExpectedVersion != nil && *expected.ExpectedVersion != number {
 			conflicts = append(conflicts, fmt.Sprintf("%q is at version %d, not %d", s.put.Id, number, *expected.ExpectedVersion))
 		}
+		if isWrittenSinceBasis(s, stored.of[s.put.Id]) {
+			conflicts = append(conflicts, fmt.Sprintf("%q has been written or retracted since the token in based_on: read it again", s.put.Id))
+		}
 		if s.put.Version == nil {
 			continue
 		}
@@ -45,6 +50,12 @@ func foreseenConflicts(steps []step, stored records) (conflicts []string) {
 		}
 	}
 	return conflicts
+}
+
+// isWrittenSinceBasis is for a load's step.
+func isWrittenSinceBasis(s step, latest *wire.Version) bool {
+	basedOn := cmp.Or(s.confirmed.GetBasedOn(), s.put.BasedOn)
+	return basedOn != nil && basedOn.Revision < versions.ButForMoves(latest, latest.GetWritten())
 }
 
 // foresee has the store's conditions for a put, in the store's order. latest may be nil.

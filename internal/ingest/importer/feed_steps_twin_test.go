@@ -1,0 +1,242 @@
+package importer_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
+)
+
+// A move takes several writes to two stores. These tests put a person's restriction between every two of them, and cut the
+// move off after every later one. The judge knows nothing of those steps: if Ben was refused the text while its old id
+// still served it, he never reads it.
+
+// Ben and Cy read the folder deal, and the open one, in which the new ids lie. The host is only Cy's.
+const stepRows = "folder:top,viewer,user:cy\nfolder:deal,parent,folder:top\nfolder:deal,viewer,group:temps\ngroup:temps,member,user:ben\n" +
+	"group:staff,member,user:cy\nuser:cy,level,3\nfolder:open,viewer,user:ben\nfolder:open,viewer,user:cy\n" +
+	"doc:a,parent,folder:deal\ndoc:host,viewer,user:cy\ndoc:shared,parent,folder:open\n"
+
+var stepMoves = map[string][]record{
+	"rename": {{id: "b", text: list("secret", "rest"), from: list("a"), day: 1}},
+	"split":  {{id: "b", text: list("secret"), from: list("a"), day: 1}, {id: "a", text: list("rest"), from: list("a"), day: 1}},
+	"chain":  {{id: "b", text: list("secret"), from: list("a"), day: 1}, {id: "c", text: list("secret"), from: list("b"), day: 2}},
+	"merge":  {{id: "shared", text: list("public", "secret"), from: list("a", "shared"), day: 1}},
+	"host":   {{id: "host", text: list("own", "secret"), from: list("a", "host"), day: 1}},
+}
+
+func (s *site) writeByHand(change *picketv1.PermissionChange) {
+	_, err := s.permissions.WritePermissions(s.t.Context(), &picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{change}, AllowUnknown: true})
+	require.NoError(s.t, err)
+}
+
+var stepRestrictions = map[string]func(s *site){
+	"wall":        func(s *site) { s.relate("folder:deal", "blocked", "user:ben") },
+	"wall above":  func(s *site) { s.relate("folder:top", "blocked", "group:temps") },
+	"own wall":    func(s *site) { s.relate("doc:a", "blocked", "user:ben") },
+	"requirement": func(s *site) { s.relate("folder:deal", "requires", "group:staff") },
+	"revocation":  func(s *site) { s.unrelate("folder:deal", "viewer", "group:temps") },
+	"level": func(s *site) {
+		s.writeByHand(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: "folder:top", Level: new(uint32(3))}}})
+	},
+	"end": func(s *site) {
+		s.writeByHand(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: &picketv1.Relationship{
+			Object: "folder:deal", Relation: "viewer", Subject: "group:temps", Until: &timestamppb.Timestamp{Seconds: 1e9},
+		}}})
+	},
+}
+
+func newStepSite(t *testing.T, rows string) *site {
+	s := newSite(t)
+	s.Carry = s.permissions.WritePermissions
+	s.importRecords(stepRows+rows, record{id: "a", text: list("secret", "rest")}, record{id: "host", text: list("own")}, record{id: "shared", text: list("public")})
+	return s
+}
+
+// secretsOf returns the ids under which a user reads the paragraph that moves.
+func (s *site) secretsOf(user string) (ids []string) {
+	afterEnds := token.Token{Time: time.Now().UnixMicro()}
+	require.NoError(s.t, s.mirrored().Read(afterEnds, user, func(snap *mirror.Snapshot) {
+		for _, paragraph := range s.paragraphs() {
+			id, isSecret := strings.CutSuffix(paragraph, " secret")
+			if _, reads := snap.Latest(id); isSecret && reads {
+				ids = append(ids, id)
+			}
+		}
+	}))
+	return ids
+}
+
+func (s *site) sendBy(way string, lines []record) error {
+	if way == "import" {
+		return s.tryRecords(lines...)
+	}
+	return (&naiveFeed{site: s}).putInBatches(lines, len(lines))
+}
+
+// beforeEachWrite calls a function with the number of each write of a load, and fails the write if that does.
+func (s *site) beforeEachWrite(before func(write int) error, load func() error) (wasCut bool) {
+	writes := 0
+	s.BeforeCommit = func() error {
+		writes++
+		return before(writes)
+	}
+	s.Carry = func(ctx context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+		if err := s.BeforeCommit(); err != nil {
+			return nil, err
+		}
+		return s.permissions.WritePermissions(ctx, req)
+	}
+	s.beforePermissions = s.BeforeCommit
+	err := load()
+	if s.BeforeCommit, s.beforePermissions, s.Carry = nil, nil, s.permissions.WritePermissions; err != nil {
+		require.ErrorContains(s.t, err, errInterrupted.Error())
+	}
+	return err != nil
+}
+
+// withoutMoves is the next night of a feed that names each move only once.
+func withoutMoves(lines []record) []record {
+	last := lines[len(lines)-1]
+	if last.id == "a" {
+		last = lines[0]
+	}
+	return []record{{id: last.id, text: last.text}}
+}
+
+func eachStepMove(t *testing.T, run func(t *testing.T, way string, lines []record)) {
+	for _, way := range list("put", "import") {
+		for _, shape := range slices.Sorted(maps.Keys(stepMoves)) {
+			t.Run(way+" "+shape, func(t *testing.T) {
+				t.Parallel()
+				run(t, way, stepMoves[shape])
+			})
+		}
+	}
+}
+
+// A stepHistory has a person act before one of a move's writes. The move is cut off before the same write or a later one, or never.
+type stepHistory struct {
+	way        string
+	lines      []record
+	act        func(*site)
+	actAt, cut int
+	// isRepeated says that the feed then sends the move again. Otherwise it sends only the text.
+	isRepeated bool
+}
+
+// run reports whether the person acted while the old id served the text, and whether the move was cut off.
+func (h stepHistory) run(s *site, user string) (wasInTime, wasCut bool) {
+	requireKeptOut := func() {
+		if wasInTime {
+			require.Empty(s.t, s.secretsOf(user), "%+v", h)
+		}
+	}
+	wasCut = s.beforeEachWrite(func(write int) error {
+		requireKeptOut()
+		if write == h.actAt {
+			h.act(s)
+			wasInTime = slices.Contains(s.secretsOf("cy"), "a")
+		}
+		if h.cut != 0 && write >= h.cut {
+			return errInterrupted
+		}
+		return nil
+	}, func() error { return s.sendBy(h.way, h.lines) })
+	switch hasEnded := s.live()["a"] == nil; {
+	case wasCut && (h.isRepeated || !hasEnded):
+		require.NoError(s.t, s.sendBy(h.way, h.lines))
+	case wasCut:
+		require.NoError(s.t, s.sendBy(h.way, withoutMoves(h.lines)))
+	}
+	requireKeptOut()
+	return wasInTime, wasCut
+}
+
+// eachStepHistory tries every write before which the person is in time, and every cut from there on.
+func eachStepHistory(t *testing.T, h stepHistory, run func(stepHistory) (wasInTime, wasCut bool)) {
+	for h.actAt = 1; ; h.actAt++ {
+		h.cut = 0
+		if wasInTime, _ := run(h); !wasInTime {
+			require.Greater(t, h.actAt, 1, "the person was never in time")
+			return
+		}
+		wasCut := true
+		for h.cut = h.actAt; wasCut; h.cut++ {
+			for _, h.isRepeated = range []bool{true, false} {
+				_, wasCut = run(h)
+			}
+		}
+	}
+}
+
+func TestARestrictionFromBeforeAMoveTookEffectFollowsIt(t *testing.T) {
+	eachStepMove(t, func(t *testing.T, way string, lines []record) {
+		for name, restrict := range stepRestrictions {
+			t.Run(name, func(t *testing.T) {
+				eachStepHistory(t, stepHistory{way: way, lines: lines, act: restrict}, func(h stepHistory) (bool, bool) {
+					s := newStepSite(t, "doc:b,parent,folder:open\ndoc:c,parent,folder:open\n")
+					wasInTime, wasCut := h.run(s, "ben")
+					isListed := slices.Contains(slices.Concat(slices.Collect(maps.Values(s.heldByGiver()))...), "doc:shared")
+					require.Equal(t, !isListed, len(s.secretsOf("cy")) == 1, "only a merge closes it to Cy: %+v", h)
+					return wasInTime, wasCut
+				})
+			})
+		}
+	})
+}
+
+// Con is given the host while it has only its own text, and has never been able to read the other.
+func TestAGrantFromBeforeAMergeTookEffectIsCompared(t *testing.T) {
+	for _, way := range list("put", "import") {
+		grant := func(s *site) { s.relate("doc:host", "viewer", "user:con") }
+		eachStepHistory(t, stepHistory{way: way, lines: stepMoves["host"], act: grant}, func(h stepHistory) (bool, bool) {
+			return h.run(newStepSite(t, ""), "con")
+		})
+	}
+}
+
+// The feed gives up its move. An unrelated document later takes the new id, and a person files the old one elsewhere.
+func TestAMoveThatNeverTookEffectLeavesNoGrant(t *testing.T) {
+	for _, way := range list("put", "import") {
+		for cut := 1; ; cut++ {
+			s := newStepSite(t, "")
+			h := stepHistory{way: way, lines: stepMoves["rename"]}
+			s.beforeEachWrite(func(write int) error {
+				if write >= cut {
+					return errInterrupted
+				}
+				return nil
+			}, func() error { return s.sendBy(way, h.lines) })
+			if s.live()["a"] == nil {
+				require.Greater(t, cut, 1)
+				break
+			}
+			s.putRecords(record{id: "b", text: list("unrelated")})
+			require.False(t, s.reads("cy", "b"), fmt.Sprint(way, cut))
+			s.relate("doc:a", "parent", "folder:open")
+			require.False(t, s.reads("cy", "b"), fmt.Sprint(way, cut))
+		}
+	}
+}
+
+// The gateway copies the restrictions for a key that may not.
+func TestAKeyForDocumentsAloneLoadsAFeedsMove(t *testing.T) {
+	for _, shape := range list("rename", "host") {
+		s, lines := newStepSite(t, "doc:b,parent,folder:open\ndoc:host,viewer,user:ben\n"), stepMoves[shape]
+		stepRestrictions["wall"](s)
+		s.documentsOnly = true
+		require.NoError(t, s.tryRecords(lines...))
+		require.Equal(t, list(lines[0].id), s.secretsOf("cy"))
+		require.Empty(t, s.secretsOf("ben"))
+	}
+}
