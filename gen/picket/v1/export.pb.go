@@ -615,7 +615,9 @@ type StoredDocument struct {
 	// The id has never had a document, and has a record only because a move has named it.
 	Placeholder bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
 	// The sources whose feeds have this version.
-	Feeds         []string `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	Feeds []string `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	// With with_marks: the fingerprints by which its retracted text is known. With unread some are missing: ask again.
+	Marks         []byte `protobuf:"bytes,170,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +883,13 @@ func (x *StoredDocument) GetFeeds() []string {
 	return nil
 }
 
+func (x *StoredDocument) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1043,7 +1052,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xb1\t\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xc8\t\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1080,7 +1089,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\aline_at\x18y \x01(\x03R\x06lineAt\x12\x14\n" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
 	"\vplaceholder\x18{ \x01(\bR\vplaceholder\x12\x15\n" +
-	"\x05feeds\x18\x96\x01 \x03(\tR\x05feedsB\x11\n" +
+	"\x05feeds\x18\x96\x01 \x03(\tR\x05feeds\x12\x15\n" +
+	"\x05marks\x18\xaa\x01 \x01(\fR\x05marksB\x11\n" +
 	"\x0f_source_versionJ\x04\b\x1e\x10\x1fJ\x04\b$\x10%J\x04\b(\x10)J\x04\b.\x10/J\x04\b/\x100J\x04\b0\x101\"\xef\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

@@ -536,7 +536,9 @@ type DescribeDocumentsRequest struct {
 	// roots by prefix, and then go on from the cursor.
 	ChangedSince *string `protobuf:"bytes,31,opt,name=changed_since,json=changedSince,proto3,oneof" json:"changed_since,omitempty"`
 	// With document_ids: also says what else their retraction would reach, or is refused as that would be.
-	Retraction    *RetractionPreview `protobuf:"bytes,100,opt,name=retraction,proto3" json:"retraction,omitempty"`
+	Retraction *RetractionPreview `protobuf:"bytes,100,opt,name=retraction,proto3" json:"retraction,omitempty"`
+	// With document_ids: gives the marks of their retracted text.
+	WithMarks     bool `protobuf:"varint,150,opt,name=with_marks,json=withMarks,proto3" json:"with_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *DescribeDocumentsRequest) GetRetraction() *RetractionPreview {
 	return nil
 }
 
+func (x *DescribeDocumentsRequest) GetWithMarks() bool {
+	if x != nil {
+		return x.WithMarks
+	}
+	return false
+}
+
 // The options of a retraction, as in RetractDocumentsRequest.
 type RetractionPreview struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -708,8 +717,10 @@ type DescribeDocumentsResponse struct {
 	TakesMoves bool `protobuf:"varint,120,opt,name=takes_moves,json=takesMoves,proto3" json:"takes_moves,omitempty"`
 	// With moves: a move owes a copy once it is recorded. That is so from protocol 9 on.
 	MovesOweCopies bool `protobuf:"varint,210,opt,name=moves_owe_copies,json=movesOweCopies,proto3" json:"moves_owe_copies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With with_marks: a put may have quotations. None may until the cluster's upgrade to protocol 9 is finalized.
+	TakesQuotations bool `protobuf:"varint,150,opt,name=takes_quotations,json=takesQuotations,proto3" json:"takes_quotations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeDocumentsResponse) Reset() {
@@ -808,6 +819,13 @@ func (x *DescribeDocumentsResponse) GetTakesMoves() bool {
 func (x *DescribeDocumentsResponse) GetMovesOweCopies() bool {
 	if x != nil {
 		return x.MovesOweCopies
+	}
+	return false
+}
+
+func (x *DescribeDocumentsResponse) GetTakesQuotations() bool {
+	if x != nil {
+		return x.TakesQuotations
 	}
 	return false
 }
@@ -1725,7 +1743,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x0f.picket.v1.RootR\x04root\x12+\n" +
 	"\bexpected\x18\x02 \x01(\v2\x0f.picket.v1.RootR\bexpected\")\n" +
 	"\x11SaveRootsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xec\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x8c\x03\n" +
 	"\x18DescribeDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1738,11 +1756,13 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\rchanged_since\x18\x1f \x01(\tH\x00R\fchangedSince\x88\x01\x01\x12<\n" +
 	"\n" +
 	"retraction\x18d \x01(\v2\x1c.picket.v1.RetractionPreviewR\n" +
-	"retractionB\x10\n" +
+	"retraction\x12\x1e\n" +
+	"\n" +
+	"with_marks\x18\x96\x01 \x01(\bR\twithMarksB\x10\n" +
 	"\x0e_changed_sinceJ\x04\b\x14\x10\x15\"=\n" +
 	"\x11RetractionPreview\x12\x12\n" +
 	"\x04also\x18\x01 \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18\x02 \x03(\tR\x05spare\"\x85\x03\n" +
+	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xb1\x03\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12%\n" +
@@ -1756,7 +1776,8 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x0fother_documents\x18d \x03(\tR\x0eotherDocuments\x12\x1f\n" +
 	"\vtakes_moves\x18x \x01(\bR\n" +
 	"takesMoves\x12)\n" +
-	"\x10moves_owe_copies\x18\xd2\x01 \x01(\bR\x0emovesOweCopiesJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"\\\n" +
+	"\x10moves_owe_copies\x18\xd2\x01 \x01(\bR\x0emovesOweCopies\x12*\n" +
+	"\x10takes_quotations\x18\x96\x01 \x01(\bR\x0ftakesQuotationsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"\\\n" +
 	"\x15DescribeAccessRequest\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x12)\n" +
 	"\x10permissions_only\x18\x02 \x01(\bR\x0fpermissionsOnly\"\x9d\x01\n" +

@@ -449,6 +449,18 @@ func (m *DescribeDocumentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithMarks {
+		i--
+		if m.WithMarks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Retraction != nil {
 		size, err := m.Retraction.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -630,6 +642,18 @@ func (m *DescribeDocumentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.TakesQuotations {
+		i--
+		if m.TakesQuotations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.TakesMoves {
 		i--
@@ -1733,6 +1757,9 @@ func (m *DescribeDocumentsRequest) SizeVT() (n int) {
 		l = m.Retraction.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WithMarks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1803,6 +1830,9 @@ func (m *DescribeDocumentsResponse) SizeVT() (n int) {
 		}
 	}
 	if m.TakesMoves {
+		n += 3
+	}
+	if m.TakesQuotations {
 		n += 3
 	}
 	if m.MovesOweCopies {
@@ -3367,6 +3397,26 @@ func (m *DescribeDocumentsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithMarks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithMarks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3776,6 +3826,26 @@ func (m *DescribeDocumentsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesMoves = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesQuotations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesQuotations = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MovesOweCopies", wireType)

@@ -1929,7 +1929,12 @@ type Document struct {
 	FileIdentity uint64 `protobuf:"fixed64,41,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
 	// Only in answers: the title or some metadata is left out for now, until it has been compared with retracted text.
 	// A put of such a copy is refused, since it would lose them. Read the document again.
-	Incomplete    bool `protobuf:"varint,110,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,110,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// In a load of files, the passages that it repeats of other documents' retracted text. They are held back in this version
+	// and in later ones. Nothing else comes from those documents.
+	Quotations []*Quotation `protobuf:"bytes,150,rep,name=quotations,proto3" json:"quotations,omitempty"`
+	// In a load of files, the marks of its earlier quotations that have been declared stock since. They hold nothing back any more.
+	StockMarks    []byte `protobuf:"bytes,151,opt,name=stock_marks,json=stockMarks,proto3" json:"stock_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2083,6 +2088,74 @@ func (x *Document) GetIncomplete() bool {
 	return false
 }
 
+func (x *Document) GetQuotations() []*Quotation {
+	if x != nil {
+		return x.Quotations
+	}
+	return nil
+}
+
+func (x *Document) GetStockMarks() []byte {
+	if x != nil {
+		return x.StockMarks
+	}
+	return nil
+}
+
+type Quotation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The document that the text was retracted from.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The marks that stand for the passages, in the form of StoredDocument.marks.
+	Marks         []byte `protobuf:"bytes,2,opt,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quotation) Reset() {
+	*x = Quotation{}
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quotation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quotation) ProtoMessage() {}
+
+func (x *Quotation) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quotation.ProtoReflect.Descriptor instead.
+func (*Quotation) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Quotation) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Quotation) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // Retracted text is known by its exact wording, which changes when a file is read in a better way.
 // So a load also looks for it in the earlier reading, and holds back the chunks that have taken its place.
 type EarlierReading struct {
@@ -2095,7 +2168,7 @@ type EarlierReading struct {
 
 func (x *EarlierReading) Reset() {
 	*x = EarlierReading{}
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2180,7 @@ func (x *EarlierReading) String() string {
 func (*EarlierReading) ProtoMessage() {}
 
 func (x *EarlierReading) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2193,7 @@ func (x *EarlierReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading.ProtoReflect.Descriptor instead.
 func (*EarlierReading) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EarlierReading) GetTitle() string {
@@ -2153,7 +2226,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2238,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2251,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Chunk) GetText() string {
@@ -2223,7 +2296,7 @@ type PutDocumentsResponse struct {
 
 func (x *PutDocumentsResponse) Reset() {
 	*x = PutDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2308,7 @@ func (x *PutDocumentsResponse) String() string {
 func (*PutDocumentsResponse) ProtoMessage() {}
 
 func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2321,7 @@ func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PutDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutDocumentsResponse) GetToken() string {
@@ -2288,7 +2361,7 @@ type PatchDocumentsRequest struct {
 
 func (x *PatchDocumentsRequest) Reset() {
 	*x = PatchDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2373,7 @@ func (x *PatchDocumentsRequest) String() string {
 func (*PatchDocumentsRequest) ProtoMessage() {}
 
 func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2386,7 @@ func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PatchDocumentsRequest) GetPatches() []*Patch {
@@ -2354,7 +2427,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2439,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2452,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Patch) GetDocumentId() string {
@@ -2428,7 +2501,7 @@ type PatchDocumentsResponse struct {
 
 func (x *PatchDocumentsResponse) Reset() {
 	*x = PatchDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2513,7 @@ func (x *PatchDocumentsResponse) String() string {
 func (*PatchDocumentsResponse) ProtoMessage() {}
 
 func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2526,7 @@ func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PatchDocumentsResponse) GetToken() string {
@@ -2484,7 +2557,7 @@ type RetractDocumentsRequest struct {
 
 func (x *RetractDocumentsRequest) Reset() {
 	*x = RetractDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2569,7 @@ func (x *RetractDocumentsRequest) String() string {
 func (*RetractDocumentsRequest) ProtoMessage() {}
 
 func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2582,7 @@ func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetractDocumentsRequest) GetRetractions() []*Retraction {
@@ -2557,7 +2630,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2642,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2655,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Retraction) GetDocumentId() string {
@@ -2624,7 +2697,7 @@ type RetractDocumentsResponse struct {
 
 func (x *RetractDocumentsResponse) Reset() {
 	*x = RetractDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2709,7 @@ func (x *RetractDocumentsResponse) String() string {
 func (*RetractDocumentsResponse) ProtoMessage() {}
 
 func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2722,7 @@ func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetractDocumentsResponse) GetToken() string {
@@ -2681,7 +2754,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2766,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2779,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetExpiryRequest) GetDocumentIds() []string {
@@ -2753,7 +2826,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2838,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2851,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetExpiryResponse) GetToken() string {
@@ -2850,7 +2923,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2935,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2948,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SearchRequest) GetUser() string {
@@ -3044,7 +3117,7 @@ type Recency struct {
 
 func (x *Recency) Reset() {
 	*x = Recency{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3129,7 @@ func (x *Recency) String() string {
 func (*Recency) ProtoMessage() {}
 
 func (x *Recency) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3142,7 @@ func (x *Recency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recency.ProtoReflect.Descriptor instead.
 func (*Recency) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recency) GetKey() string {
@@ -3110,7 +3183,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3195,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3208,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Condition) GetEq() *structpb.Value {
@@ -3207,7 +3280,7 @@ type Within struct {
 
 func (x *Within) Reset() {
 	*x = Within{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3292,7 @@ func (x *Within) String() string {
 func (*Within) ProtoMessage() {}
 
 func (x *Within) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3305,7 @@ func (x *Within) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Within.ProtoReflect.Descriptor instead.
 func (*Within) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Within) GetFolders() []string {
@@ -3261,7 +3334,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3346,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3359,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Match) GetStart() uint32 {
@@ -3339,7 +3412,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3424,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3437,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SearchResponse) GetResults() []*Result {
@@ -3480,7 +3553,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3565,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3578,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stage) GetName() string {
@@ -3549,7 +3622,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3634,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3647,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Correction) GetTyped() string {
@@ -3608,7 +3681,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3693,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3706,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Facet) GetKey() string {
@@ -3674,7 +3747,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3759,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3772,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FacetValue) GetValue() string {
@@ -3743,7 +3816,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3828,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3841,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -3874,7 +3947,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3959,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3972,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -3935,7 +4008,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4020,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4033,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -3996,7 +4069,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4081,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4094,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -4060,7 +4133,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4145,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4158,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -4120,7 +4193,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4205,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4218,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -4185,7 +4258,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4270,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4283,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -4257,7 +4330,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4269,7 +4342,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4282,7 +4355,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{44}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -4305,7 +4378,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4390,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4403,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{45}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -4366,7 +4439,7 @@ type Departures_Taken struct {
 
 func (x *Departures_Taken) Reset() {
 	*x = Departures_Taken{}
-	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +4451,7 @@ func (x *Departures_Taken) String() string {
 func (*Departures_Taken) ProtoMessage() {}
 
 func (x *Departures_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4419,7 +4492,7 @@ type Departures_Leaver struct {
 
 func (x *Departures_Leaver) Reset() {
 	*x = Departures_Leaver{}
-	mi := &file_picket_v1_picket_proto_msgTypes[47]
+	mi := &file_picket_v1_picket_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4504,7 @@ func (x *Departures_Leaver) String() string {
 func (*Departures_Leaver) ProtoMessage() {}
 
 func (x *Departures_Leaver) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[47]
+	mi := &file_picket_v1_picket_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4473,7 +4546,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[52]
+	mi := &file_picket_v1_picket_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4558,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[52]
+	mi := &file_picket_v1_picket_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4571,7 @@ func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading_Passage.ProtoReflect.Descriptor instead.
 func (*EarlierReading_Passage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *EarlierReading_Passage) GetText() string {
@@ -4699,7 +4772,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x0eKIND_UNCHANGED\x10\x03\x12\x11\n" +
 	"\rKIND_OUTDATED\x10\x04\x12\x12\n" +
 	"\x0eKIND_RETRACTED\x10\x05\x12\x11\n" +
-	"\rKIND_ID_ENDED\x10\x06\"\x9c\a\n" +
+	"\rKIND_ID_ENDED\x10\x06\"\xf5\a\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12=\n" +
@@ -4722,7 +4795,12 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rfile_identity\x18) \x01(\x06R\ffileIdentity\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18n \x01(\bR\n" +
-	"incomplete\x1a;\n" +
+	"incomplete\x125\n" +
+	"\n" +
+	"quotations\x18\x96\x01 \x03(\v2\x14.picket.v1.QuotationR\n" +
+	"quotations\x12 \n" +
+	"\vstock_marks\x18\x97\x01 \x01(\fR\n" +
+	"stockMarks\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\\\n" +
@@ -4730,7 +4808,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.ListValueR\x05value:\x028\x01B\x13\n" +
 	"\x11_expected_versionB\x11\n" +
-	"\x0f_source_version\"\x9c\x01\n" +
+	"\x0f_source_version\"5\n" +
+	"\tQuotation\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x14\n" +
+	"\x05marks\x18\x02 \x01(\fR\x05marks\"\x9c\x01\n" +
 	"\x0eEarlierReading\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x12=\n" +
 	"\bpassages\x18\x02 \x03(\v2!.picket.v1.EarlierReading.PassageR\bpassages\x1a5\n" +
@@ -4979,7 +5060,7 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
@@ -5000,62 +5081,63 @@ var file_picket_v1_picket_proto_goTypes = []any{
 	(*FeedDate)(nil),                 // 16: picket.v1.FeedDate
 	(*LoadOutcome)(nil),              // 17: picket.v1.LoadOutcome
 	(*Document)(nil),                 // 18: picket.v1.Document
-	(*EarlierReading)(nil),           // 19: picket.v1.EarlierReading
-	(*Chunk)(nil),                    // 20: picket.v1.Chunk
-	(*PutDocumentsResponse)(nil),     // 21: picket.v1.PutDocumentsResponse
-	(*PatchDocumentsRequest)(nil),    // 22: picket.v1.PatchDocumentsRequest
-	(*Patch)(nil),                    // 23: picket.v1.Patch
-	(*PatchDocumentsResponse)(nil),   // 24: picket.v1.PatchDocumentsResponse
-	(*RetractDocumentsRequest)(nil),  // 25: picket.v1.RetractDocumentsRequest
-	(*Retraction)(nil),               // 26: picket.v1.Retraction
-	(*RetractDocumentsResponse)(nil), // 27: picket.v1.RetractDocumentsResponse
-	(*SetExpiryRequest)(nil),         // 28: picket.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),        // 29: picket.v1.SetExpiryResponse
-	(*SearchRequest)(nil),            // 30: picket.v1.SearchRequest
-	(*Recency)(nil),                  // 31: picket.v1.Recency
-	(*Condition)(nil),                // 32: picket.v1.Condition
-	(*Within)(nil),                   // 33: picket.v1.Within
-	(*Match)(nil),                    // 34: picket.v1.Match
-	(*SearchResponse)(nil),           // 35: picket.v1.SearchResponse
-	(*Stage)(nil),                    // 36: picket.v1.Stage
-	(*Correction)(nil),               // 37: picket.v1.Correction
-	(*Facet)(nil),                    // 38: picket.v1.Facet
-	(*FacetValue)(nil),               // 39: picket.v1.FacetValue
-	(*Result)(nil),                   // 40: picket.v1.Result
-	(*ContextChunk)(nil),             // 41: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 42: picket.v1.Citation
-	(*CheckRequest)(nil),             // 43: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 44: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 45: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 46: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 47: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 48: picket.v1.DecodeTokenResponse
-	(*Departures_Taken)(nil),         // 49: picket.v1.Departures.Taken
-	(*Departures_Leaver)(nil),        // 50: picket.v1.Departures.Leaver
-	nil,                              // 51: picket.v1.Departures.RulesEntry
-	nil,                              // 52: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 53: picket.v1.Document.MetadataEntry
-	nil,                              // 54: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 55: picket.v1.EarlierReading.Passage
-	nil,                              // 56: picket.v1.Chunk.MetadataEntry
-	nil,                              // 57: picket.v1.Patch.MetadataEntry
-	nil,                              // 58: picket.v1.Patch.MetadataListsEntry
-	nil,                              // 59: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 60: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 61: picket.v1.Result.MetadataEntry
-	nil,                              // 62: picket.v1.Result.MetadataListsEntry
-	nil,                              // 63: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 64: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 65: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 66: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 67: google.protobuf.ListValue
+	(*Quotation)(nil),                // 19: picket.v1.Quotation
+	(*EarlierReading)(nil),           // 20: picket.v1.EarlierReading
+	(*Chunk)(nil),                    // 21: picket.v1.Chunk
+	(*PutDocumentsResponse)(nil),     // 22: picket.v1.PutDocumentsResponse
+	(*PatchDocumentsRequest)(nil),    // 23: picket.v1.PatchDocumentsRequest
+	(*Patch)(nil),                    // 24: picket.v1.Patch
+	(*PatchDocumentsResponse)(nil),   // 25: picket.v1.PatchDocumentsResponse
+	(*RetractDocumentsRequest)(nil),  // 26: picket.v1.RetractDocumentsRequest
+	(*Retraction)(nil),               // 27: picket.v1.Retraction
+	(*RetractDocumentsResponse)(nil), // 28: picket.v1.RetractDocumentsResponse
+	(*SetExpiryRequest)(nil),         // 29: picket.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),        // 30: picket.v1.SetExpiryResponse
+	(*SearchRequest)(nil),            // 31: picket.v1.SearchRequest
+	(*Recency)(nil),                  // 32: picket.v1.Recency
+	(*Condition)(nil),                // 33: picket.v1.Condition
+	(*Within)(nil),                   // 34: picket.v1.Within
+	(*Match)(nil),                    // 35: picket.v1.Match
+	(*SearchResponse)(nil),           // 36: picket.v1.SearchResponse
+	(*Stage)(nil),                    // 37: picket.v1.Stage
+	(*Correction)(nil),               // 38: picket.v1.Correction
+	(*Facet)(nil),                    // 39: picket.v1.Facet
+	(*FacetValue)(nil),               // 40: picket.v1.FacetValue
+	(*Result)(nil),                   // 41: picket.v1.Result
+	(*ContextChunk)(nil),             // 42: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 43: picket.v1.Citation
+	(*CheckRequest)(nil),             // 44: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 45: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 46: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 47: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 48: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 49: picket.v1.DecodeTokenResponse
+	(*Departures_Taken)(nil),         // 50: picket.v1.Departures.Taken
+	(*Departures_Leaver)(nil),        // 51: picket.v1.Departures.Leaver
+	nil,                              // 52: picket.v1.Departures.RulesEntry
+	nil,                              // 53: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 54: picket.v1.Document.MetadataEntry
+	nil,                              // 55: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 56: picket.v1.EarlierReading.Passage
+	nil,                              // 57: picket.v1.Chunk.MetadataEntry
+	nil,                              // 58: picket.v1.Patch.MetadataEntry
+	nil,                              // 59: picket.v1.Patch.MetadataListsEntry
+	nil,                              // 60: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 61: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 62: picket.v1.Result.MetadataEntry
+	nil,                              // 63: picket.v1.Result.MetadataListsEntry
+	nil,                              // 64: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 65: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 66: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 67: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 68: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
 	5,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
 	4,  // 1: picket.v1.WritePermissionsRequest.departures:type_name -> picket.v1.Departures
-	49, // 2: picket.v1.Departures.taken:type_name -> picket.v1.Departures.Taken
-	51, // 3: picket.v1.Departures.rules:type_name -> picket.v1.Departures.RulesEntry
-	50, // 4: picket.v1.Departures.leavers:type_name -> picket.v1.Departures.Leaver
+	50, // 2: picket.v1.Departures.taken:type_name -> picket.v1.Departures.Taken
+	52, // 3: picket.v1.Departures.rules:type_name -> picket.v1.Departures.RulesEntry
+	51, // 4: picket.v1.Departures.leavers:type_name -> picket.v1.Departures.Leaver
 	11, // 5: picket.v1.PermissionChange.add:type_name -> picket.v1.Relationship
 	11, // 6: picket.v1.PermissionChange.remove:type_name -> picket.v1.Relationship
 	12, // 7: picket.v1.PermissionChange.set_level:type_name -> picket.v1.Level
@@ -5063,87 +5145,88 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	5,  // 9: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
 	1,  // 10: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	10, // 11: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	52, // 12: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
-	65, // 13: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
+	53, // 12: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	66, // 13: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
 	7,  // 14: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	11, // 15: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
-	65, // 16: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
-	65, // 17: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
+	66, // 16: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
+	66, // 17: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
 	18, // 18: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
 	15, // 19: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
 	16, // 20: picket.v1.Load.date:type_name -> picket.v1.FeedDate
 	2,  // 21: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	53, // 22: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
-	20, // 23: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	65, // 24: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	65, // 25: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	54, // 26: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	19, // 27: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	55, // 28: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	56, // 29: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	17, // 30: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	23, // 31: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
-	57, // 32: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
-	58, // 33: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
-	26, // 34: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	65, // 35: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	59, // 36: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 37: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	60, // 38: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	33, // 39: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	31, // 40: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	66, // 41: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	67, // 42: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	66, // 43: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	66, // 44: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	66, // 45: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	66, // 46: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	32, // 47: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	40, // 48: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 49: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	38, // 50: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	37, // 51: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	36, // 52: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
-	39, // 53: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	61, // 54: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	34, // 55: picket.v1.Result.matches:type_name -> picket.v1.Match
-	34, // 56: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	62, // 57: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	63, // 58: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	41, // 59: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	64, // 60: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	42, // 61: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	18, // 62: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	65, // 63: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	67, // 64: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	67, // 65: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	32, // 66: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	67, // 67: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 68: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	8,  // 69: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	14, // 70: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	22, // 71: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
-	25, // 72: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	28, // 73: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	30, // 74: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	45, // 75: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	43, // 76: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	47, // 77: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	13, // 78: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	9,  // 79: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	21, // 80: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	24, // 81: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
-	27, // 82: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	29, // 83: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	35, // 84: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	46, // 85: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	44, // 86: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	48, // 87: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	78, // [78:88] is the sub-list for method output_type
-	68, // [68:78] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	54, // 22: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	21, // 23: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
+	66, // 24: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	66, // 25: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	55, // 26: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	20, // 27: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	19, // 28: picket.v1.Document.quotations:type_name -> picket.v1.Quotation
+	56, // 29: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	57, // 30: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	17, // 31: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	24, // 32: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
+	58, // 33: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
+	59, // 34: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
+	27, // 35: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	66, // 36: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	60, // 37: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 38: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	61, // 39: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	34, // 40: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	32, // 41: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	67, // 42: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	68, // 43: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	67, // 44: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	67, // 45: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	67, // 46: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	67, // 47: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	33, // 48: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	41, // 49: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 50: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	39, // 51: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	38, // 52: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	37, // 53: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	40, // 54: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	62, // 55: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	35, // 56: picket.v1.Result.matches:type_name -> picket.v1.Match
+	35, // 57: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	63, // 58: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	64, // 59: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	42, // 60: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	65, // 61: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	43, // 62: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	18, // 63: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	66, // 64: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	68, // 65: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	68, // 66: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	33, // 67: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	68, // 68: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 69: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	8,  // 70: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	14, // 71: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	23, // 72: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
+	26, // 73: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	29, // 74: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	31, // 75: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	46, // 76: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	44, // 77: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	48, // 78: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	13, // 79: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	9,  // 80: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	22, // 81: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	25, // 82: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
+	28, // 83: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	30, // 84: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	36, // 85: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	47, // 86: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	45, // 87: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	49, // 88: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	79, // [79:89] is the sub-list for method output_type
+	69, // [69:79] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -5162,17 +5245,17 @@ func file_picket_v1_picket_proto_init() {
 	}
 	file_picket_v1_picket_proto_msgTypes[9].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[15].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[20].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[23].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[29].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[32].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[21].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[24].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[30].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

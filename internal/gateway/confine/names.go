@@ -31,6 +31,9 @@ func (n *names) addRequest(request any) (known bool) {
 		for _, doc := range req.Documents {
 			n.addDocuments(doc.GetId())
 			n.addDocuments(slices.Concat(doc.GetMovedFrom(), doc.GetTextFrom())...)
+			for _, quotation := range doc.GetQuotations() {
+				n.addDocuments(quotation.GetFrom())
+			}
 		}
 	case *picketv1.PatchDocumentsRequest:
 		for _, patch := range req.Patches {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,13 +12,14 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/ingest/textfile"
+	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
 const parallelPuts = 8
 
-var errFileChanged = errors.New("the input changed during the import")
+var errFileChanged = tree.ErrChanged
 
 // A loader writes a checked input.
 type loader struct {
@@ -204,6 +204,9 @@ func (l *loader) entryOf(ctx context.Context, ordinal int, item source.Item) (en
 	if err == nil && (doc.GetId() != l.input.ids[ordinal] || !l.isAsChecked(ordinal, doc)) {
 		err = item.At.Wrap(errFileChanged)
 	}
+	if err == nil && l.isTextFile(ordinal) {
+		l.plannedMoves.Complete(doc)
+	}
 	return entry{ordinal, item.At, doc}, err
 }
 
@@ -247,7 +250,6 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 	for _, e := range entries {
 		if kind.files {
 			l.addFacts(e)
-			e.doc.MovedFrom, e.doc.TextFrom = l.plannedMoves.Inherits[e.doc.GetId()], l.plannedMoves.TextFrom[e.doc.GetId()]
 			e.doc.FileIdentity = l.input.tree.FileIdentity(e.doc.GetId())
 		}
 		if !kind.files && !l.onlyExpiries && (len(e.doc.GetMovedFrom()) > 0 || e.doc.GetMovedAt() != nil) {

@@ -27,6 +27,7 @@ func (l *loader) warnOf(plan *tree.Plan) {
 		"another date", plan.Expiring)
 	l.warn("the text of these documents can't be read, so no restriction follows a small part of it to another file",
 		plan.Uncompared)
+	l.warn("these files repeat themselves so much that only part of them was compared with other files' retracted text", plan.TooSlow)
 	l.warn("so much has been edited out of these files that the earliest of it won't be known in another file",
 		plan.Forgetful)
 }

@@ -6,6 +6,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/tracecache"
 	"larkmoor.example/picket/internal/schema/traceset"
+	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -17,8 +18,19 @@ type Lookups interface {
 	Holders(ctx context.Context, wanted traceset.Set) (found map[traceset.Trace][]Holder, unread []string, err error)
 	// TracesOf leaves out the ids that are no stored files.
 	TracesOf(ctx context.Context, ids []string) (map[string]traces.Stored, error)
+	// Marks returns those of some files' retracted text.
+	Marks(ctx context.Context, ids []string) (Marked, error)
 	// Access takes "doc:ID" and "folder:ID". Where the cluster has no parent of an id, parentOf gives its folder's id, or "".
 	Access(ctx context.Context, objects []string, parentOf func(id string) string) (map[string]Access, error)
+}
+
+// Marked is the retracted text of some files.
+type Marked struct {
+	Of map[string]fingerprint.Marks
+	// Unread has the files with more, which can't be marked while their shards are down.
+	Unread []string
+	// TakesQuotations is false until the cluster's upgrade is finalized.
+	TakesQuotations bool
 }
 
 // A Holder is a file that has or had a trace.

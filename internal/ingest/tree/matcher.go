@@ -43,7 +43,12 @@ type matcher struct {
 	// vanishedElsewhere has the files without text that another host's import has found gone.
 	vanishedElsewhere map[string]bool
 
+	quotations []quotation
+	// passages has the text of the quotations.
+	passages map[traceset.Trace]passage
+
 	// These are filled in as they are needed.
+	released  map[string][]string
 	families  map[string][]string
 	transfers map[string]map[traceset.Trace][]*picketv1.Transfer
 	outside   map[string]*outsideFile
@@ -73,7 +78,9 @@ func (m *matcher) matchTexts(ctx context.Context) error {
 		return err
 	}
 	m.chooseReadings()
-	m.arrivals = m.findArrivals()
+	if m.arrivals = m.findArrivals(); len(m.arrivals) > 0 {
+		m.readMarks(slices.Collect(maps.Keys(m.stored)))
+	}
 	m.matchSame()
 	m.tieLooseEnds()
 	m.findLost()

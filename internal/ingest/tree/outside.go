@@ -120,6 +120,8 @@ func (m *matcher) retractOutside(plan *Plan) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(owed)) {
 		doc, _ := m.decode(id)
+		m.readMarks([]string{id})
+		m.retracted.Of[id].Quoted().SetApart(doc)
 		stored, chunks := m.stored[id], doc.GetChunks()
 		if len(chunks) != int(stored.GetChunks()) || fingerprint.SketchOf(chunks) != sketchOf(stored) {
 			plan.Unreached = append(plan.Unreached, id)

@@ -47,12 +47,16 @@ type Plan struct {
 	Waiting []string
 	// Expiring is the files that get an earlier expiry with some text, other than by a rename.
 	Expiring []string
+	// TooSlow is the files that would take too long to compare with all retracted text.
+	TooSlow []string
 	// Forgetful is the files that have lost so much text that the store forgets the earliest.
 	Forgetful []string
 
 	// Register is the changes to the register of files without text. A nil deletes an entry.
 	Register map[string]*Textless
 
+	// quotations are, by file, those of its put.
+	quotations map[string][]*picketv1.Quotation
 	// matcher is what Doubts and Deletions need.
 	matcher *matcher
 }
@@ -148,10 +152,12 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	x.inherit()
 	x.repeatOwed()
 	x.followUnloaded()
+	m.findQuotations()
 
 	if err := m.derive(plan); err != nil {
 		return nil, err
 	}
+	m.askOfQuotations(plan)
 	m.askOfFolders(plan)
 	x.noteOwed(plan.Moves)
 	x.noteCompared()

@@ -2,11 +2,17 @@ package tree
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
+
+// ErrChanged says that a file no longer holds what was checked.
+var ErrChanged = errors.New("the input changed during the import")
 
 // Note takes in what a file holds. It may be called for several files at once.
 func (t *Tree) Note(doc *picketv1.Document) {
@@ -15,6 +21,9 @@ func (t *Tree) Note(doc *picketv1.Document) {
 		return
 	}
 	f.chunks, f.digest = len(doc.GetChunks()), fingerprint.Digest(doc)
+	if stored.GetHasRetractions() {
+		f.envelopes = fingerprint.Envelopes(doc.GetChunks())
+	}
 	switch {
 	case !isVacant(stored) && len(stored.GetSketch()) > 0 && bytes.Equal(f.digest, stored.GetDigest()):
 		f.sketch = sketchOf(stored)
@@ -37,6 +46,19 @@ func (t *Tree) NoteMark(id, mark string) { t.files[id].mark = mark }
 // IsAsNoted reports whether a file still holds what the plan was made for.
 func (t *Tree) IsAsNoted(doc *picketv1.Document) bool {
 	return bytes.Equal(t.files[doc.GetId()].digest, fingerprint.Digest(doc))
+}
+
+// readAgain returns the document that one of the import's files was noted with.
+func (t *Tree) readAgain(id string) (doc *picketv1.Document, err error) {
+	files := source.Texts([]source.TextFile{{Path: t.PathOf(id), ID: id}}, source.Options{Reader: t.options.Reader})
+	err = files(func(item source.Item) (err error) { doc, err = item.Decode(); return err })
+	if err == nil && (doc == nil || !t.IsAsNoted(doc)) {
+		err = ErrChanged
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", t.PathOf(id), err)
+	}
+	return doc, nil
 }
 
 // read gives a file the traces of an earlier release's reading too, so that a better reader doesn't seem to move text.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 )
 
 // Each message of a thread quotes those before it, so a sentence that is retracted from the first is held back in all. If each
@@ -52,4 +53,30 @@ func (m *matcher) onlyRelays(l *link, origins []*link) bool {
 		}
 	}
 	return len(unexplained) == 0 && len(doc.GetRetractedChunks()) <= chunks // a chunk may be too short to have a trace
+}
+
+// soleSource returns the one keeper of a trace, or "". Those don't count that have it only from another, and hold it back.
+func (m *matcher) soleSource(t traceset.Trace) string {
+	w := m.whereabouts[t]
+	switch {
+	case len(w.keepers) == 1:
+		return w.keepers[0]
+	case len(w.servers) > 0:
+		return ""
+	case w.source != nil:
+		return *w.source
+	}
+	isTaker := map[string]bool{}
+	for _, id := range w.keepers {
+		for _, place := range m.familyOf(id) {
+			for _, transfer := range m.transfersOf(place, t) {
+				isTaker[m.lastPlaceOf(transfer.GetTo())] = true
+			}
+		}
+	}
+	sources := slices.DeleteFunc(slices.Clone(w.keepers), func(id string) bool { return isTaker[id] || !m.restrictsText(id) })
+	if w.source = new(""); len(sources) == 1 {
+		w.source = &sources[0]
+	}
+	return *w.source
 }

@@ -40,7 +40,7 @@ func (m *matcher) mayRestrict(from, to string) bool {
 
 // isRestricted is mayRestrict, and counts any retraction.
 func (m *matcher) isRestricted(from, to string) bool {
-	return m.stored[from].GetHasRetractions() || m.mayRestrict(from, to)
+	return m.restrictsText(from) || m.mayRestrict(from, to)
 }
 
 // IsByPath reports whether the sources of both files own their access lists.

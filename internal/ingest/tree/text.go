@@ -177,16 +177,16 @@ func (m *matcher) followTrace(t traceset.Trace, to string, siblings []string) {
 	}
 	if !m.files[to].text.Short.Has(t) || w.isLost() {
 		m.linkHolders(t, to, siblings, isOpen, isSole)
-	} else if isSole && !isOpen && w.keepers[0] != to && (w.retractors[w.keepers[0]] || m.expiresSooner(w.keepers[0], to)) {
+	} else if from := m.soleSource(t); from != "" && !isOpen && from != to && (w.retractors[from] || m.expiresSooner(from, to)) {
 		// Files share short traces by chance. But one that a single file has is taken for a copy, if it is retracted or expires there.
-		m.linkKeeper(w.keepers[0], t, to, isOpen, isSole)
+		m.linkKeeper(from, t, to, isOpen, isSole)
 	}
 }
 
 // linkHolders links a file to the holders of a trace that have something to pass on, though they don't lose it now.
 func (m *matcher) linkHolders(t traceset.Trace, to string, siblings []string, isOpen, isSole bool) {
 	w, isShort := m.whereabouts[t], m.files[to].text.Short.Has(t)
-	if isOpen && isSole && !isShort && m.stored[w.servers[0]].GetHasRetractions() {
+	if isOpen && isSole && !isShort && m.restrictsText(w.servers[0]) {
 		// Retracted text is known in more forms than a trace is, so a copy takes its marks.
 		m.suspect(w.servers[0], to, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, t)
 	}
@@ -233,7 +233,7 @@ func (m *matcher) linkKeeper(from string, t traceset.Trace, to string, isOpen, i
 			reason = picketv1.Suspicion_REASON_UNCHECKED_FILE
 		}
 		m.suspect(from, to, quotes|closes, reason, t).count(isRetracted || m.isStricter(from, to))
-	case !isOpen && (isRetracted || m.expiresSooner(from, to) || isSole && m.stored[from].GetHasRetractions()):
+	case !isOpen && (isRetracted || m.expiresSooner(from, to) || isSole && m.restrictsText(from)):
 		m.suspect(from, to, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, t).count(true)
 	case m.accessOf(from).Held:
 		m.link(from, to, 0, t)

@@ -75,6 +75,8 @@ type Tree struct {
 	stored map[string]*picketv1.StoredDocument
 	// renamed is that of the share.
 	renamed map[uint64]uint64
+	// retracted is filled in by the first plan that needs it.
+	retracted retractedText
 }
 
 // A scope is a file or folder that the import covers wholly.
@@ -95,6 +97,8 @@ type file struct {
 	sketch, earlierSketch fingerprint.Sketch
 	// text is empty if the file is as it is stored.
 	text traces.Text
+	// envelopes has the chunks that name a message's subject, if text has been retracted from its document.
+	envelopes []*picketv1.Chunk
 	// releaseChunks is how many release 0.1.0 would have made. It is 0 until it is needed.
 	releaseChunks int
 }

@@ -20,6 +20,8 @@ type whereabouts struct {
 	// unchecked is the keepers whose files can't be read from here. It is set by checkOutside.
 	unchecked []string
 	isChecked bool
+	// source is what soleSource has found.
+	source *string
 }
 
 func (w *whereabouts) isLost() bool {
@@ -106,7 +108,7 @@ func (m *matcher) sortHolders(t traceset.Trace, holders []Holder) *whereabouts {
 		if h.Roles&traces.Served != 0 && h.Exact && !isVacant(doc) {
 			w.servers = append(w.servers, h.ID)
 		}
-		if h.Roles&traces.Retracted != 0 || doc.GetHasRetractions() && h.Roles&traces.Served == 0 {
+		if m.restrictsText(h.ID) && (h.Roles&traces.Retracted != 0 || h.Roles&traces.Served == 0) || h.Roles&traces.Retracted != 0 && !doc.GetHasRetractions() {
 			w.retractors[h.ID] = true
 		}
 		isLatest := h.Roles&(traces.Served|traces.Retracted|traces.Gone) != 0

@@ -292,7 +292,7 @@ func (s *Store) ListDocuments(
 			if keys.TitleWithheld(id, v) {
 				doc.Content.Title = ""
 			}
-			doc.Content.Metadata = keys.WithheldValues(id, v).OutOf(doc.Content.Metadata)
+			keys.WithheldValues(id, v).RemoveFrom(doc.Content)
 		}
 		resp.Documents = append(resp.Documents, doc)
 	}

@@ -63,6 +63,10 @@ const (
 // Guessed is added to the kind of a part whose bounds are in doubt. It is found as that kind is.
 const Guessed = 0x80
 
+// Quoted is added to the kind of a mark that a document has only because it repeats another's retracted passage.
+// It is found as that kind is, and is passed on only with the document's own text.
+const Quoted = 0x40
+
 // ExactValue is the kind of most Values.
 const ExactValue = EarlierChunk
 

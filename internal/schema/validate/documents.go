@@ -33,6 +33,9 @@ func PutDocuments(req *picketv1.PutDocumentsRequest, dimensions int) error {
 		if doc.GetEarlierReading() != nil && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has earlier_reading, which needs load", quote(doc.GetId()))
 		}
+		if len(doc.GetQuotations())+len(doc.GetStockMarks()) > 0 && !req.GetLoad().GetFiles() {
+			return fmt.Errorf("document %s has quotations or stock_marks, which need a load of files", quote(doc.GetId()))
+		}
 		if req.GetLoad().GetOnlyMoves() {
 			return checkMove(doc)
 		}
@@ -60,6 +63,7 @@ func checkDocument(doc *picketv1.Document, dimensions int) error {
 		checkMovedAt(doc.GetMovedAt()),
 		checkPlaces("text_from", doc.GetTextFrom()),
 		checkEarlierReading(doc),
+		checkQuotations(doc),
 	); err != nil {
 		return fmt.Errorf("document %s: %w", quote(doc.GetId()), err)
 	}

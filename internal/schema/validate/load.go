@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 const (
@@ -47,6 +48,21 @@ func checkEarlierReading(doc *picketv1.Document) error {
 			if int(position) >= len(doc.GetChunks()) {
 				return fmt.Errorf("earlier_reading names chunk %d, but there are %d", position, len(doc.GetChunks()))
 			}
+		}
+	}
+	return nil
+}
+
+func checkQuotations(doc *picketv1.Document) error {
+	if len(doc.GetQuotations()) > MaxMovedFrom || len(doc.GetStockMarks())%markset.MarkSize != 0 {
+		return fmt.Errorf("it may have %d quotations, and stock_marks of %d bytes each", MaxMovedFrom, markset.MarkSize)
+	}
+	for _, q := range doc.GetQuotations() {
+		if err := cmp.Or(checkKnown(q), checkID("a quotation's from", q.GetFrom())); err != nil {
+			return err
+		}
+		if q.GetFrom() == doc.GetId() || len(q.GetMarks()) == 0 || len(q.GetMarks())%markset.MarkSize != 0 {
+			return fmt.Errorf("a quotation needs another document's id, and marks of %d bytes each", markset.MarkSize)
 		}
 	}
 	return nil
@@ -137,6 +153,8 @@ func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 		return invalid(checkText("changed_since", req.GetChangedSince(), MaxID))
 	case req.GetWithTraces() && len(req.GetDocumentIds()) == 0:
 		return invalid(errors.New("with_traces needs document_ids"))
+	case req.GetWithMarks() && len(req.GetDocumentIds()) == 0:
+		return invalid(errors.New("with_marks needs document_ids"))
 	case req.Retraction != nil && len(req.GetDocumentIds()) == 0:
 		return invalid(errors.New("retraction needs document_ids"))
 	case req.GetPrefix() == "":

@@ -3522,6 +3522,8 @@ type VersionCommand_Put struct {
 	OnwardExpiry *Version `protobuf:"bytes,93,opt,name=onward_expiry,json=onwardExpiry,proto3" json:"onward_expiry,omitempty"`
 	// With whole_record: the version differs from the latest only in its metadata.
 	Patch bool `protobuf:"varint,100,opt,name=patch,proto3" json:"patch,omitempty"`
+	// Only from protocol 9 on. Each becomes a page of the document's marks.
+	Quotations []*VersionCommand_Quotation `protobuf:"bytes,170,rep,name=quotations,proto3" json:"quotations,omitempty"`
 	// The document's moved_at, if it names its own id in moved_from.
 	StaysAt int64 `protobuf:"varint,110,opt,name=stays_at,json=staysAt,proto3" json:"stays_at,omitempty"`
 	// From protocol 8 on, a put has none of moved_from, absent_givers, moves, reuses_at, onward and stays_at.
@@ -3771,6 +3773,13 @@ func (x *VersionCommand_Put) GetPatch() bool {
 		return x.Patch
 	}
 	return false
+}
+
+func (x *VersionCommand_Put) GetQuotations() []*VersionCommand_Quotation {
+	if x != nil {
+		return x.Quotations
+	}
+	return nil
 }
 
 func (x *VersionCommand_Put) GetStaysAt() int64 {
@@ -4285,6 +4294,59 @@ func (x *VersionCommand_Seen) GetBasedOn() *Point {
 	return nil
 }
 
+// Some marks of another document's retracted text.
+type VersionCommand_Quotation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Marks         []byte                 `protobuf:"bytes,2,opt,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionCommand_Quotation) Reset() {
+	*x = VersionCommand_Quotation{}
+	mi := &file_picket_wire_records_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionCommand_Quotation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionCommand_Quotation) ProtoMessage() {}
+
+func (x *VersionCommand_Quotation) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionCommand_Quotation.ProtoReflect.Descriptor instead.
+func (*VersionCommand_Quotation) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 7}
+}
+
+func (x *VersionCommand_Quotation) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *VersionCommand_Quotation) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // Adds what has been learned about a version, and changes nothing that a reader sees.
 type VersionCommand_Note struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4307,7 +4369,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[37]
+	mi := &file_picket_wire_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4381,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[37]
+	mi := &file_picket_wire_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4394,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 8}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -4408,7 +4470,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[38]
+	mi := &file_picket_wire_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4482,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[38]
+	mi := &file_picket_wire_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4495,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 9}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -4500,7 +4562,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[39]
+	mi := &file_picket_wire_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4574,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[39]
+	mi := &file_picket_wire_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4587,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 10}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -4573,7 +4635,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[40]
+	mi := &file_picket_wire_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4647,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[40]
+	mi := &file_picket_wire_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4660,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16, 11}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -4631,7 +4693,7 @@ type DeclaredMoves_Move struct {
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[41]
+	mi := &file_picket_wire_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4705,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[41]
+	mi := &file_picket_wire_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4929,7 +4991,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	" \x01(\tR\x06leftBy\x12\x18\n" +
 	"\adropped\x18\v \x01(\bR\adropped\x12\x18\n" +
 	"\aremoved\x18\f \x01(\bR\aremoved\x12!\n" +
-	"\flowered_from\x18\r \x01(\rR\vloweredFrom\"\xaa\x1e\n" +
+	"\flowered_from\x18\r \x01(\rR\vloweredFrom\"\xa9\x1f\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -4954,7 +5016,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bscreened\x18y \x03(\tR\bscreened\x12*\n" +
 	"\x04feed\x18\x96\x01 \x01(\v2\x15.picket.wire.FeedLoadR\x04feed\x12)\n" +
 	"\x04rows\x18\x97\x01 \x03(\v2\x14.picket.wire.FeedRowR\x04rows\x12=\n" +
-	"\x06copied\x18\xd2\x01 \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x06copied\x1a\xaf\t\n" +
+	"\x06copied\x18\xd2\x01 \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x06copied\x1a\xf7\t\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -4989,7 +5051,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\treuses_at\x18[ \x01(\x03R\breusesAt\x12\x16\n" +
 	"\x06onward\x18\\ \x03(\tR\x06onward\x129\n" +
 	"\ronward_expiry\x18] \x01(\v2\x14.picket.wire.VersionR\fonwardExpiry\x12\x14\n" +
-	"\x05patch\x18d \x01(\bR\x05patch\x12\x19\n" +
+	"\x05patch\x18d \x01(\bR\x05patch\x12F\n" +
+	"\n" +
+	"quotations\x18\xaa\x01 \x03(\v2%.picket.wire.VersionCommand.QuotationR\n" +
+	"quotations\x12\x19\n" +
 	"\bstays_at\x18n \x01(\x03R\astaysAt\x127\n" +
 	"\x05proof\x18x \x01(\v2!.picket.wire.VersionCommand.ProofR\x05proof\x12\"\n" +
 	"\frepeats_line\x18\x96\x01 \x01(\bR\vrepeatsLineB\x13\n" +
@@ -5037,7 +5102,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bconfirms\x18\x05 \x01(\bR\bconfirms\x12.\n" +
 	"\x10expected_version\x18\x06 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12-\n" +
 	"\bbased_on\x18\a \x01(\v2\x12.picket.wire.PointR\abasedOnB\x13\n" +
-	"\x11_expected_version\x1a\x86\x02\n" +
+	"\x11_expected_version\x1a5\n" +
+	"\tQuotation\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x14\n" +
+	"\x05marks\x18\x02 \x01(\fR\x05marks\x1a\x86\x02\n" +
 	"\x04Note\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -5184,7 +5252,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(FeedWord_State)(0),              // 1: picket.wire.FeedWord.State
@@ -5227,15 +5295,16 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*VersionCommand_CopyOf)(nil),    // 38: picket.wire.VersionCommand.CopyOf
 	(*VersionCommand_Retention)(nil), // 39: picket.wire.VersionCommand.Retention
 	(*VersionCommand_Seen)(nil),      // 40: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 41: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 42: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 43: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 44: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 45: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 46: picket.wire.Answer
-	(*GivenDeparture)(nil),           // 47: picket.wire.GivenDeparture
-	(*Leaver)(nil),                   // 48: picket.wire.Leaver
-	(*Point)(nil),                    // 49: picket.wire.Point
+	(*VersionCommand_Quotation)(nil), // 41: picket.wire.VersionCommand.Quotation
+	(*VersionCommand_Note)(nil),      // 42: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 43: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 44: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 45: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 46: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 47: picket.wire.Answer
+	(*GivenDeparture)(nil),           // 48: picket.wire.GivenDeparture
+	(*Leaver)(nil),                   // 49: picket.wire.Leaver
+	(*Point)(nil),                    // 50: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -5251,23 +5320,23 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	31, // 10: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	14, // 11: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
 	31, // 12: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	46, // 13: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	47, // 13: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
 	17, // 14: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
 	16, // 15: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
-	47, // 16: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
-	48, // 17: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
+	48, // 16: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
+	49, // 17: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
 	33, // 18: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
 	33, // 19: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
 	32, // 20: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
 	34, // 21: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	43, // 22: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	44, // 23: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	44, // 22: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	45, // 23: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
 	14, // 24: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
 	40, // 25: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	41, // 26: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	42, // 27: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	42, // 26: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	43, // 27: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
 	39, // 28: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	46, // 29: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	47, // 29: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
 	35, // 30: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
 	6,  // 31: picket.wire.VersionCommand.feed:type_name -> picket.wire.FeedLoad
 	7,  // 32: picket.wire.VersionCommand.rows:type_name -> picket.wire.FeedRow
@@ -5275,26 +5344,27 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	26, // 34: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
 	25, // 35: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
 	3,  // 36: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	45, // 37: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	46, // 37: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
 	4,  // 38: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
 	4,  // 39: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
 	35, // 40: picket.wire.OwedCopies.moves:type_name -> picket.wire.VersionCommand.FeedMove
 	4,  // 41: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	49, // 42: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	50, // 42: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
 	38, // 43: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
 	37, // 44: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
 	4,  // 45: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	36, // 46: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
-	25, // 47: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	26, // 48: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	49, // 49: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	4,  // 50: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	11, // 51: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	41, // 46: picket.wire.VersionCommand.Put.quotations:type_name -> picket.wire.VersionCommand.Quotation
+	36, // 47: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
+	25, // 48: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	26, // 49: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	50, // 50: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	4,  // 51: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	11, // 52: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -5315,16 +5385,16 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[33].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[34].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[36].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[38].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[39].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[40].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

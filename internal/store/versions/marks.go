@@ -91,6 +91,7 @@ func (w *writer) carryOver(p *wire.VersionCommand_Put, latest *wire.Version) {
 	for _, from := range p.Inherits {
 		w.inherit(p.Id, next, from)
 	}
+	w.storeQuotations(p)
 	next.RetractedTitles, next.DoubtedTitles, next.Transfers = retracted, doubted, latest.Transfers
 	if !w.protocol3 {
 		w.succeed(p, latest)

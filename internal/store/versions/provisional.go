@@ -80,6 +80,8 @@ type acts struct {
 	givers map[string]bool
 	// loaded has the marks that a load makes of its text. If it is retracted as a whole, they last as long as that.
 	loaded fingerprint.Marks
+	// quotations are those of its put.
+	quotations []*wire.VersionCommand_Quotation
 	// asked is what its own questions add.
 	asked provisional.Restrictions
 }
@@ -217,6 +219,7 @@ func (r *review) noteActs(cmd *wire.VersionCommand) {
 			r.actsOn(p.Id).put = p
 		}
 		r.noteLoaded(p.Id, p.Version)
+		r.noteQuotations(p)
 		name(p.Id, p.Inherits, false)
 		name(p.Id, slices.Concat(p.MovedFrom, p.MadeFrom), true)
 	}
@@ -477,7 +480,7 @@ func (w *writer) arrivals(r *review, id string) (all []arrival) {
 			}
 		}
 	}
-	r.arriving[id] = joinArrivals(all)
+	r.arriving[id] = joinArrivals(append(all, w.quotedArrivals(r, id)...))
 	return r.arriving[id]
 }
 

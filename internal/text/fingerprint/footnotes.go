@@ -362,6 +362,9 @@ func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, m
 				continue
 			}
 			numbers := within(length)
+			if f.isOfIndex() && numbers > mostIndexedNumbers {
+				continue
+			}
 			hasTooMany := numbers > 0 && (f.left < 0 || most == 0 && f.unskeletal[outline{hash, length}])
 			if hasTooMany || skippingCost(numbers, most, length) > passageBudget {
 				f.hitChunks(start, end)
@@ -373,6 +376,9 @@ func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, m
 		}
 	}
 	inReach := within(reach)
+	if f.isOfIndex() && inReach > mostIndexedNumbers {
+		return
+	}
 	for i := 0; i < inReach && most > 0; i++ {
 		f.skipNumbers(start, slices.Concat(head, f.text[resume:later[i].start]), later[i].end, later[i+1:], most-1)
 	}
@@ -383,8 +389,7 @@ func (f *finder) tryJoined(text []byte, whole span) {
 	endsWord := f.gaps[whole.end] == betweenWords || f.gaps[whole.end] == inWord && isDigit(rune(f.text[whole.end]))
 	m := markset.NewMark(text, markset.Anywhere)
 	for _, m := range []mark{m, m.As(markset.Sentence)} {
-		if f.wanted.has(m) && endsWord {
-			f.found[m] = true
+		if endsWord && f.accepts(m, text, whole.end) {
 			f.hitChunks(whole.start, whole.end)
 		}
 	}
@@ -546,13 +551,13 @@ func withoutDecimals(text string) string {
 }
 
 // findBeforeDecimals looks for a marked sentence that ends with a number, which its footnote's mark seems to continue.
-func (f *finder) findBeforeDecimals(marks []mark, chunks []*picketv1.Chunk) {
+func (f *finder) findBeforeDecimals(chunks []*picketv1.Chunk) {
 	parted, changed := rewritten(chunks, withoutDecimals)
 	if !changed {
 		return
 	}
-	other := newFinder(slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.Kind() != markset.Sentence }), parted)
-	other.found, other.hit, other.budget = f.found, f.hit, f.budget
+	other := f.in(parted)
+	other.hit, other.onlySentences, other.unskeletal = f.hit, true, nil
 	other.findWhole()
 	other.findFootnoted()
 }

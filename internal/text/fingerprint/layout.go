@@ -156,8 +156,8 @@ func (f *finder) tryAround(start, cut, resume, end int) {
 	if start == cut || end <= resume || end > len(f.text) || f.gaps[end] < betweenWords || !f.affords(cut-start+end-resume, span{start, cut}) {
 		return
 	}
-	if m := markset.NewMark(slices.Concat(f.text[start:cut], f.text[resume:end]), markset.Sentence); f.wanted.has(m) {
-		f.found[m] = true
+	text := slices.Concat(f.text[start:cut], f.text[resume:end])
+	if f.accepts(markset.NewMark(text, markset.Sentence), text, end) {
 		f.hitChunks(start, cut)
 		f.hitChunks(resume, end)
 	}

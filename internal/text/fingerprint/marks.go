@@ -102,6 +102,9 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 		own, plain := markLayouts(chunk.GetText(), marked), withPlainBounds(chunk.GetText())
 		own, clauses = slices.Concat(own, markRows(chunk.GetText()), markWholeRows(chunk.GetText())), append(clauses, markClauses(chunk.GetText())...)
 		addSureParts(sure, withPlainTags(chunk.GetText()))
+		for _, m := range markSubject(subjectIn(chunk.GetText())) {
+			own, sure[m.As(markset.Anywhere)] = append(own, m), true
+		}
 		for _, spelt := range markedSpellings(chunk) {
 			if m := markPassage(spelt, markset.Anywhere); m.Length() >= markset.ShortSentence {
 				chunks = append(chunks, m)
@@ -283,7 +286,7 @@ func asSought(m mark) mark {
 	if m.Kind() == markset.Clause {
 		return m.As(markset.Anywhere)
 	}
-	return current(m.As(m.Kind() &^ markset.Guessed))
+	return current(m.As(m.Kind() &^ (markset.Guessed | markset.Quoted)))
 }
 
 // A finder looks for marks in one document.
@@ -306,6 +309,10 @@ type finder struct {
 	searched map[[sha256.Size]byte]bool
 	// hit is by chunk.
 	hit []bool
+	// onlySentences says that no other kind of mark counts in this reading.
+	onlySentences bool
+	// matches is nil unless the marks are an Index's. It has the text of those that are found.
+	matches map[mark]Match
 }
 
 type outline struct{ opening, length int }
@@ -346,6 +353,8 @@ func (f *finder) findWhole() {
 		sizes := long
 		if f.gaps[start] == betweenWords {
 			sizes = f.inner.sizes
+		} else if f.isOfIndex() {
+			continue
 		}
 		for _, size := range sizes {
 			end := start + size
@@ -393,7 +402,7 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 	}
 	f.findSkeletons()
 	f.findUnfootnoted(chunks)
-	f.findBeforeDecimals(marks, chunks)
+	f.findBeforeDecimals(chunks)
 	f.searchLaidOut(chunks)
 	f.findShortSentences(chunks)
 	f.findKeyedCells(chunks)
@@ -435,11 +444,23 @@ func (f *finder) try(start, end int) {
 	}
 	m := markset.NewMark(f.text[start:end], markset.Anywhere)
 	for _, m := range []mark{m, m.As(markset.Sentence), m.As(markset.Figures)} {
-		if f.wanted.has(m) {
-			f.found[m] = true
+		if f.accepts(m, f.text[start:end], end) {
 			f.hitChunks(start, end)
 		}
 	}
+}
+
+// accepts notes a mark as found, if it is wanted. text is what it was made from, which ends at a place in the folded text.
+func (f *finder) accepts(m mark, text []byte, end int) bool {
+	if !f.wanted.has(m) || f.onlySentences && m.Kind() != markset.Sentence {
+		return false
+	}
+	f.found[m] = true
+	if f.isOfIndex() && !f.matches[m].EndsSentence {
+		_, endsSentence := slices.BinarySearch(f.sentenceEnds, end)
+		f.matches[m] = Match{Mark: m, Folded: slices.Clone(text), EndsSentence: endsSentence}
+	}
+	return true
 }
 
 // findCutOff looks for a marked sentence that begins, but that the document ends before finishing.

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -44,12 +46,34 @@ func newMarkIndex(marks []mark) *markIndex {
 	return x
 }
 
-func (x *markIndex) has(m mark) bool {
+func (x *markIndex) has(m mark) bool { return x.placeOf(m) >= 0 }
+
+// placeOf returns -1 for a mark that isn't in the list.
+func (x *markIndex) placeOf(m mark) int {
 	at := *x.head(hashOf(m))
 	for at != 0 && x.marks[at-1] != m {
 		at = x.next[at-1]
 	}
-	return at != 0
+	return int(at) - 1
+}
+
+// add reports whether a mark is new to the list. The chains must have been made with room for it.
+func (x *markIndex) add(m mark) bool {
+	if x.has(m) {
+		return false
+	}
+	x.prepend(hashOf(m), len(x.marks))
+	x.marks = append(x.marks, m)
+	return true
+}
+
+// outlineOf returns the same mark for all that have one length, opening and kind.
+func outlineOf(m mark) mark {
+	const digestStart = 7
+	hash := xxh3.Hash(m[:digestStart])
+	clear(m[digestStart:])
+	binary.LittleEndian.PutUint64(m[markset.MarkSize-8:], hash)
+	return m
 }
 
 // An openingIndex gives the lengths of the marks that open with some text. A search asks it at every position of a

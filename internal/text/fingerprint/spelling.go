@@ -25,6 +25,9 @@ func spellings(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
 	if plain, changed := rewritten(chunks, withPlainBounds); changed {
 		others = append(append(others, plain), respellings(plain)...)
 	}
+	for _, unquoted := range withoutMailSigns(chunks) {
+		others = append(append(others, unquoted), respellings(unquoted)...)
+	}
 	return others
 }
 

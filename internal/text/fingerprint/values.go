@@ -13,8 +13,7 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	if len(m) == 0 {
 		return nil
 	}
-	// Without a chunk between them, marked text might seem to run from one value into the next.
-	between := &picketv1.Chunk{Text: "ǂǂǂ."}
+	between := &picketv1.Chunk{Text: apart}
 	values := markset.ValuesOf(doc)
 	texts := slices.Concat(values, markset.StatementKeys(doc))
 	var chunks []*picketv1.Chunk

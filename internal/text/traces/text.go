@@ -42,7 +42,10 @@ func OfLongSentences(chunks []*picketv1.Chunk, letters int) (found traceset.Set)
 	return found.Tidy()
 }
 
-func ofSentence(s fingerprint.Sentence) traceset.Trace { return traceset.Exact(xxh3.Hash(s.Folded)) }
+func ofSentence(s fingerprint.Sentence) traceset.Trace { return OfFolded(s.Folded) }
+
+// OfFolded returns the trace that some folded text has as a sentence or cell.
+func OfFolded(text []byte) traceset.Trace { return traceset.Exact(xxh3.Hash(text)) }
 
 // A Kind says what a trace stands for.
 type Kind string

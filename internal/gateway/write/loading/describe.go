@@ -83,11 +83,19 @@ func (s Service) DescribeDocuments(
 			return nil, err
 		}
 	}
+	var marked map[string]knownMarks
+	if req.GetWithMarks() {
+		resp.TakesQuotations = found.takesQuotations
+		if marked, err = s.marksOf(ctx, found); err != nil {
+			return nil, err
+		}
+	}
 	for id, v := range found.of {
 		doc := describe(id, v)
+		doc.Marks, doc.Unread = marked[id].marks, marked[id].isUnread
 		doc.SkippedBy = skippedBy[id]
 		if t := texts[id]; t != nil {
-			doc.Unread, doc.Traces, doc.RetractedTraces = t.isUnread, t.kept.Numbers(), t.retracted.Numbers()
+			doc.Unread, doc.Traces, doc.RetractedTraces = doc.Unread || t.isUnread, t.kept.Numbers(), t.retracted.Numbers()
 			if t.wholeSketch != nil {
 				doc.Sketch = t.wholeSketch
 			}

@@ -163,12 +163,13 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 	}
 	l.past = l.recall(ctx, l.stored, l.ids)
 	l.put.Debts = l.past.debts()
+	l.takeQuotations()
 	var err error
 	switch l.reinstates, err = l.mayReinstate(); {
 	case err != nil:
 	case l.reinstates:
 		l.put.LiftsForgotten = l.GetReinstateUnknown() && l.past.isForgotten()
-		next.Retracted = false
+		next.Retracted, l.put.Quotations = false, nil
 		l.past.reinstate(slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
 		if l.GetReinstateUnknown() {
 			next.Marks = l.past.marks.Settled(l.past.space)

@@ -80,6 +80,8 @@ type records struct {
 	datesFeeds bool
 	// marksRead has the documents whose pages readMarks has read.
 	marksRead map[string]bool
+	// quoted has the documents that the request's quotations come from, without their marks.
+	quoted map[string]*wire.Version
 	// links has what readLinks found.
 	links links
 	// moves has those of a feed's request.
@@ -90,6 +92,8 @@ type records struct {
 	owesCopies bool
 	// notesTouches says that every replica knows the fields for them.
 	notesTouches bool
+	// takesQuotations says the same of those.
+	takesQuotations bool
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.
@@ -116,7 +120,8 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 		of: make(map[string]*wire.Version, len(resp.GetOps())),
 		at: token.PointOf(resp.GetPosition().GetPoint()), marksRead: map[string]bool{},
 		endsIDs: hasRules, notesTouches: hasRules, datesFeeds: datesFeeds(resp),
-		owesCopies: resp.GetPosition().ProtocolInForce() >= wire.MendsProtocol,
+		owesCopies:      resp.GetPosition().ProtocolInForce() >= wire.MendsProtocol,
+		takesQuotations: resp.GetPosition().ProtocolInForce() >= wire.MendsProtocol,
 	}
 	for _, op := range resp.GetOps() {
 		id, v := string(keys.Name(op.GetKey())), &wire.Version{}

@@ -148,6 +148,9 @@ func (s Service) readFor(ctx context.Context, req *picketv1.PutDocumentsRequest)
 	if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
 		return stored, err
 	}
+	if stored.quoted, err = s.readQuoted(ctx, req.GetDocuments(), stored); err != nil {
+		return stored, err
+	}
 	stored.moves = newRequestMoves(req, stored, told, moves)
 	stored.links, err = s.readLinks(ctx, req.GetLoad(), req.GetDocuments(), stored)
 	return stored, err

@@ -1,0 +1,291 @@
+package importer_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/lab/loadingtest"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/text/traces"
+)
+
+const (
+	arsonStart  = "The claimant was convicted of arson in Leeds nine years ago"
+	arsonMiddle = "and didn’t declare it on the proposal form that she signed"
+	arsonEnd    = "at the Otley branch in March."
+	arson       = arsonStart + " " + arsonMiddle + " " + arsonEnd
+	mailFooter  = "This message is confidential and intended only for the addressee. If you have received it in error, please tell the sender and delete it."
+)
+
+// mail saves a message. Its headers may have further lines.
+func (s *site) mail(id, subject, headers, body string) {
+	sent := fmt.Sprintf("3 Mar 2026 %02d:%02d +0000", len(id)%24, len(body)%60)
+	s.writeText(id, "From: ana@example.com\nTo: ben@example.com\nDate: "+sent+"\nSubject: "+subject+"\n"+headers+"\n"+body)
+}
+
+func (s *site) mailWithFile(id, note, name, data string) {
+	s.mail(id, "Claim", "Content-Type: multipart/mixed; boundary=b\n", "--b\n\n"+note+"\n--b\nContent-Disposition: attachment; filename=\""+name+
+		"\"\nContent-Transfer-Encoding: base64\n\n"+base64.StdEncoding.EncodeToString([]byte(data))+"\n--b--\n")
+}
+
+// shown returns a document's served text, title and metadata.
+func (s *site) shown(id string) string { return s.live()[id].GetContent().String() }
+
+func (s *site) retractWith(id, word string) {
+	for i, chunk := range s.live()[id].GetContent().GetChunks() {
+		if strings.Contains(chunk.GetText(), word) {
+			require.NoError(s.t, s.Retract(id, uint32(i)))
+		}
+	}
+}
+
+// A sentence is retracted from a message. Replies then repeat it in the ways that mail programs and people do. Each has the
+// sentence held back and its own words served, under one question, and has all of its text after one release.
+func TestRetractedTextIsHeldBackHoweverANewFileQuotesIt(t *testing.T) {
+	const own, html = "Then we refuse the claim.\n\n", "Content-Type: text/html; charset=utf-8\n"
+	lines := func(pattern string) string { return own + fmt.Sprintf(pattern, arsonStart, arsonMiddle, arsonEnd) }
+	within := func(text string) string { return own + "> " + strings.Replace(arson, "Leeds", "Leeds"+text, 1) }
+	for name, reply := range map[string]struct{ headers, body string }{
+		"wrapped anew":         {"", lines("> %s\n%s\n> %s\n")},
+		"a paragraph a line":   {html, lines("<p>%s<p>%s<p>%s")},
+		"below a greeting":     {"", lines("> Hi Ben,\n> %s\n> %s\n> %s\n")},
+		"with tabs":            {"", lines("Ana wrote:\n\t%s\n\t%s\n\t%s\n")},
+		"with bars":            {"", lines("| %s\n| %s\n| %s\n")},
+		"with initials":        {"", lines("AB> %s\nAB> %s\n CD> AB> %s\n")},
+		"with indented marks":  {"", lines("  > Hi Ben,\n  > %s\n  > %s\n  > %s\n")},
+		"double-spaced":        {"", lines("> %s\n>\n> %s\n>\n> %s\n")},
+		"parted by an answer":  {"", lines("> Hi Ben,\n> %s\n\nReally? I had no idea.\n\n> %s\n> %s\n")},
+		"parted by two":        {"", lines("> %s\n\nReally?\n\n> %s\n\nWho checked it\n\n> %s\n")},
+		"initials and answers": {"", lines("AB> %s\nReally?\nAB> %s\nAB> %s\n")},
+		"with a link":          {"", within("<https://news.example/r/17?a=b>")},
+		"with a wrapped link":  {"", within(" <https://news.example/r/\n> 17>")},
+		"with an address":      {"", within("<mailto:leeds@example.com>")},
+		"with a picture":       {"", within(" [cid:image001.png@01D9A2B3.4C5D6E70]")},
+		"with a link in round": {"", within(" (https://news.example/r/17)")},
+		"with a link's number": {"", within(" [1]")},
+		"in Latin-1":           {"Content-Type: text/plain; charset=iso-8859-1\n", own + "> " + strings.ReplaceAll(arson, "’", "\x92")},
+		"within a sentence":    {"", own + "I can confirm that t" + arson[1:len(arson)-1] + ", so we are off risk."},
+		"in quotation marks":   {"", own + `her note says "t` + arson[1:] + `" and no more.`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			s.mail("share/1.eml", "Claim", html, "<div>Hi Ben,</div><div>"+arson+"</div>")
+			s.load("share")
+			s.retractWith("share/1.eml", "arson")
+			s.mail("share/2.eml", "RE: Claim", reply.headers, reply.body)
+			for range 2 {
+				s.load("share")
+				require.NotRegexp(t, "arson|proposal|Otley", s.shown("share/2.eml"))
+				require.Contains(t, s.shown("share/2.eml"), "we refuse")
+				require.Equal(t, []string{"doc:share/1.eml"}, s.giversOf("doc:share/2.eml"))
+			}
+			s.move("share/2.eml", "share/filed/2.eml")
+			s.load("share")
+			require.NotRegexp(t, "arson|proposal|Otley", s.shown("share/filed/2.eml"))
+			require.Contains(t, s.shown("share/filed/2.eml"), "we refuse")
+			s.requireOnlyAsked(s.nightOf("share"), func(id string) bool { return strings.Contains(s.shown(id), "arson") }, "share/filed/2.eml")
+		})
+	}
+}
+
+func TestRetractedTextIsHeldBackAsATitleOrAnAttachmentsName(t *testing.T) {
+	const diagnosis = "Mr Dunwoody has been diagnosed with schizophrenia"
+	s := newSite(t)
+	s.mail("share/1.eml", "Claim", "", diagnosis+".")
+	s.load("share")
+	s.retractWith("share/1.eml", "Dunwoody")
+	s.mailWithFile("share/2.eml", "See the file.", strings.ReplaceAll(diagnosis, " ", "_")+".txt", "The van was parked outside.")
+	s.mail("share/3.eml", "FW: "+diagnosis, "", "The van was parked outside.")
+	s.writeText("share/4.md", "---\ntitle: "+diagnosis+"\n---\nThe van was parked outside.")
+	s.load("share")
+	for _, id := range []string{"share/2.eml", "share/3.eml", "share/4.md"} {
+		require.NotContains(t, s.shown(id), "schizophrenia")
+		require.Contains(t, s.shown(id), "parked outside")
+		s.requireOnlyAsked(s.nightOf("share"), func(id string) bool { return strings.Contains(s.shown(id), "schizophrenia") }, id)
+	}
+}
+
+// A message is retracted whole, by this release or by one that marked no subjects. Its replies repeat the subject.
+func TestRepliesDoNotServeTheSubjectOfARetractedMessage(t *testing.T) {
+	const body = "Please put this on the file of the van claim, and tell nobody else."
+	for _, subject := range []string{"Mr Dunwoody has been diagnosed with schizophrenia", "Roe has schizophrenia too"} {
+		for _, isEarlier := range []bool{false, true} {
+			t.Run(fmt.Sprint(subject, isEarlier), func(t *testing.T) {
+				s := newSite(t)
+				s.mail("share/1.eml", subject, "", body)
+				s.load("share")
+				if chunks := s.live()["share/1.eml"].GetContent().GetChunks(); isEarlier {
+					s.retractWithout("share/1.eml", chunks, subject)
+				} else {
+					require.NoError(t, s.Retract("share/1.eml"))
+				}
+				s.mail("share/2.eml", "RE: "+subject, "", "Noted, thanks.\n\n> Subject: "+subject+"\n>\n> "+body)
+				s.mail("share/3.eml", "AW: RE: "+subject, "", "Noted, thanks.")
+				s.load("share")
+				s.remove("share/1.eml")
+				s.load("share")
+				s.mail("share/later/4.eml", "Fwd: "+subject, "", "Noted, thanks.")
+				s.load("share")
+				for _, id := range []string{"share/2.eml", "share/3.eml", "share/later/4.eml"} {
+					require.NotContains(t, s.shown(id), "schizophrenia")
+					require.Contains(t, s.shown(id), "Noted, thanks.")
+				}
+			})
+		}
+	}
+}
+
+// retractWithout retracts a whole document, and marks all of its text but for one sentence.
+func (s *site) retractWithout(id string, chunks []*picketv1.Chunk, sentence string) {
+	retractions := []*picketv1.Retraction{{DocumentId: id}}
+	notes := s.MarkRetracted(s.t.Context(), []string{id}, retractions)
+	unwanted := fingerprint.Mark([]*picketv1.Chunk{{Text: sentence + "."}}, nil)
+	require.NotEqual(s.t, fingerprint.Mark(chunks, nil), fingerprint.Mark(chunks, nil).Without(unwanted))
+	for _, note := range notes {
+		note.Learned.Marks = fingerprint.Marks(note.Learned.Marks).Without(unwanted)
+	}
+	_, _, err := s.Commit(&wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: id}}, Notes: notes})
+	require.NoError(s.t, err)
+}
+
+// A workbook of short rows is retracted. It is mailed night after night, and at last with other figures.
+func TestARetractedWorkbookIsHeldBackInEveryMessageThatHasIt(t *testing.T) {
+	book := func(pay int) string {
+		var rows string
+		for _, row := range [][]string{{"Rosamund Vance", "misconduct"}, {"Tobiah Oakeshott", "illness"}} {
+			rows += fmt.Sprintf(`<row><c t="inlineStr"><is><t>%s</t></is></c><c t="inlineStr"><is><t>%s</t></is></c><c><v>%d</v></c></row>`, row[0], row[1], pay)
+		}
+		return officeFile(t, "schedule.xlsx", map[string]string{
+			"xl/worksheets/sheet1.xml": "<worksheet><sheetData>" + rows + "</sheetData></worksheet>", "xl/worksheets/sheet3.xml": "<worksheet/>",
+		})
+	}
+	s := newSite(t)
+	s.writeText("share/leavers.xlsx", book(91234))
+	s.load("share")
+	require.NoError(t, s.Retract("share/leavers.xlsx"))
+	for i, pay := range append(make([]int, 19), 1) {
+		id := fmt.Sprintf("share/%d.eml", i)
+		s.mailWithFile(id, fmt.Sprintf("Passing on copy %d.", i), "leavers.xlsx", book(91234+pay))
+		s.load("share")
+		require.NotContains(t, s.shown(id), "Vance")
+		require.Contains(t, s.shown(id), "Passing on")
+	}
+}
+
+// Many messages with the firm's footer are retracted, and some expire. New ones lose the footer and nothing else, in any
+// folder, under one question. Once the footer is stock they have it back, and what is really quoted stays held back.
+func TestARetractedFooterTakesNothingElseFromNewMessages(t *testing.T) {
+	s := newSite(t)
+	note := func(i int) string { return fmt.Sprintf("Estimate number %d comes tomorrow.", 1000+i) }
+	for i := range 40 {
+		s.mail(fmt.Sprintf("share/old/%02d.eml", i), "Claim", "", note(i)+"\n\n"+mailFooter)
+	}
+	s.mail("share/old/00.eml", "Claim", "", arson+"\n\n"+mailFooter)
+	s.load("share")
+	s.relate("folder:share", "viewer", "user:ana")
+	require.NoError(t, s.SetExpiry("share/old/00.eml", new(int64(1))))
+	for i := range 20 {
+		require.NoError(t, s.Retract(fmt.Sprintf("share/old/%02d.eml", i)))
+	}
+	news := []string{"share/a/new.eml", "share/b/new.eml", "share/b/reply.eml"}
+	for i, id := range news {
+		body := note(100+i) + "\n\n" + mailFooter
+		if id == "share/b/reply.eml" {
+			body += "\n\nAB> " + arsonStart + "\nAB> " + arsonMiddle + " " + arsonEnd
+		}
+		s.mail(id, "Claim", "", body)
+		s.load("share")
+		version := s.live()[id].GetVersion()
+		s.load("share")
+		require.Equal(t, version, s.live()[id].GetVersion())
+		require.Contains(t, s.shown(id), note(100+i))
+		require.NotRegexp(t, "addressee|arson", s.shown(id))
+		require.Nil(t, s.live()[id].GetExpiresAt())
+		require.Equal(t, []string{"doc:share/old/00.eml"}, s.giversOf("doc:"+id))
+	}
+
+	s.mail("share/old/30.eml", "Claim", "", "An edit keeps what the file had.\n\n"+mailFooter)
+	s.load("share")
+	require.Contains(t, s.shown("share/old/30.eml"), "addressee")
+
+	stock := &picketv1.Stock{Traces: traces.OfText([]*picketv1.Chunk{{Text: mailFooter}}).All.Numbers()}
+	_, err := s.AnswerQuestion(t.Context(), &picketv1.AnswerQuestionRequest{Verdict: picketv1.Verdict_VERDICT_RELEASE, Declared: stock})
+	require.NoError(t, err)
+	s.mail("share/c/wrapped.eml", "Claim", "", "AB> "+strings.Replace(mailFooter, " only ", "\nAB> only ", 1))
+	s.load("share")
+	for _, id := range append(news, "share/c/wrapped.eml") {
+		require.Contains(t, s.shown(id), "addressee")
+		require.NotContains(t, s.shown(id), "arson")
+	}
+	require.Empty(t, s.giversOf("doc:share/a/new.eml"))
+	require.NotEmpty(t, s.giversOf("doc:share/b/reply.eml"))
+}
+
+// An earlier reply still serves a sentence that is retracted from the first message. That doesn't spare it in the next.
+func TestRetractedTextIsHeldBackThoughAnEarlierCopyServesIt(t *testing.T) {
+	s := newSite(t)
+	for _, id := range []string{"share/1.eml", "share/2.eml", "share/3.eml"} {
+		s.mail(id, id, "", arson)
+	}
+	s.load("share")
+	s.retractWith("share/1.eml", "arson")
+	s.mail("share/4.eml", "Claim", "", "We refuse. "+arson+" Tell her so.")
+	s.load("share")
+	require.Regexp(t, "We refuse.*Tell her so", s.shown("share/4.eml"))
+	require.NotContains(t, s.shown("share/4.eml"), "arson")
+
+	_, err := s.try(importer.Options{Reinstate: true}, "share/4.eml")
+	require.NoError(t, err)
+	s.load("share")
+	require.Contains(t, s.shown("share/4.eml"), arson)
+}
+
+func TestAShortRetractedPhraseHoldsBackNothingByChance(t *testing.T) {
+	s := newSite(t)
+	s.mail("share/1.eml", "Your claim for water damage", "", "Please let me know. Thank you for your letter. Quill has cancer.")
+	s.mail("share/2.eml", "Claim", "", "Thank you for your letter.")
+	s.load("share")
+	require.NoError(t, s.Retract("share/1.eml"))
+	const innocent = "We have your claim for water damage. Please let me know if it is dry. Thank you for your letter."
+	s.mail("share/3.eml", "Your claim for water damage", "", innocent)
+	s.mail("share/4.eml", "Claim", "", "It seems that Quill\nhas cancer.")
+	s.load("share")
+	require.Contains(t, s.shown("share/3.eml"), innocent)
+	require.Empty(t, s.giversOf("doc:share/3.eml"))
+	require.NotContains(t, s.shown("share/4.eml"), "cancer")
+}
+
+func TestAQuotationIsHeldBackBeforeAnUpgradeIsFinalized(t *testing.T) {
+	s := newSiteOver(t, loadingtest.NewAt(t, wire.MendsProtocol-1))
+	s.mail("share/1.eml", "Claim", "", arson)
+	s.load("share")
+	s.retractWith("share/1.eml", "arson")
+	s.mail("share/2.eml", "RE: Claim", "", "> "+arsonStart+"\n"+arsonMiddle+"\n> "+arsonEnd)
+	s.load("share")
+	require.NotContains(t, s.shown("share/2.eml"), "arson")
+	require.NotEmpty(t, s.giversOf("doc:share/2.eml"))
+}
+
+// The shard is down when a sentence is retracted, so it has no marks. No reply is loaded until it can be compared.
+func TestANewFileWaitsForTheMarksOfRetractedText(t *testing.T) {
+	s := newSite(t)
+	s.mail("share/1.eml", "Claim", "", arson)
+	s.load("share")
+	s.IndexDown = true
+	require.NoError(t, s.Retract("share/1.eml"))
+	s.mail("share/2.eml", "RE: Claim", "", "> "+arsonStart+"\n"+arsonMiddle+"\n> "+arsonEnd)
+	_, _ = s.try(importer.Options{}, "share") // it may fail, or hold the sentence back
+	s.IndexDown = false
+	require.NotContains(t, s.shown("share/2.eml"), "arson")
+	s.load("share")
+	require.Contains(t, s.live(), "share/2.eml")
+	require.NotContains(t, s.shown("share/2.eml"), "arson")
+}

@@ -1,0 +1,122 @@
+package fingerprint
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
+)
+
+// An Index finds the retracted text of many documents in any other, in a time that depends only on the length of that.
+// It searches as Marks.Find does, but only for whole chunks, sentences and cells. What is in doubt even within its own
+// document, such as a clause between commas or a sentence that is cut off, would be in too many others by chance.
+//
+// It is safe for concurrent use.
+type Index struct {
+	wanted *markIndex
+	// owners has, for each of the wanted marks, the first of the sets that has it.
+	owners []int32
+	inner  *openingIndex
+}
+
+// mostIndexedNumbers bounds the small numbers in a passage of which some are tried as footnotes' marks. Among millions of
+// marks many open as a table does by chance, and each would be tried without every choice of that table's numbers.
+const mostIndexedNumbers = 5
+
+// A Match is marked text that a document has.
+type Match struct {
+	Mark markset.Mark
+	// Owner is the position of the first set with the mark.
+	Owner  int
+	Folded []byte
+	// EndsSentence says that one of the document's sentences ends where the text does.
+	EndsSentence bool
+	// IsAnsweredSubject says that the document answers or forwards a message with the text as its subject.
+	IsAnsweredSubject bool
+}
+
+// IsShort reports whether the text has under 40 letters, as headings and stock phrases do.
+func (m Match) IsShort() bool { return len(m.Folded) < phraseSize }
+
+// IsSentence reports whether the text was a finished sentence where it was retracted, or a message's subject.
+func (m Match) IsSentence() bool { return m.Mark.Kind() == markset.Sentence }
+
+// NewIndex leaves out the marks that the sets have from quotations, since the text's first owner has them too.
+func NewIndex(sets []Marks) *Index {
+	return newIndex(sets, func(m mark) bool {
+		isGuess := m.Kind()&markset.Guessed != 0
+		return !isQuoted(m) && m.Kind() != markset.Clause && m.Length() >= markset.ShortSentence && (!isGuess || m.Length() >= phraseSize)
+	})
+}
+
+func newIndex(sets []Marks, counts func(mark) bool) *Index {
+	total := 0
+	for _, set := range sets {
+		total += len(set) / markset.MarkSize
+	}
+	x := &Index{wanted: &markIndex{chains: newChains(total)}}
+	// Form letters have thousands of sentences that open alike, and a search needs each of their lengths only once.
+	outlines := &markIndex{chains: newChains(total)}
+	for owner, set := range sets {
+		for _, stored := range set.list() {
+			m := asSought(stored)
+			if !counts(stored) || !isInner(m) || !x.wanted.add(m) {
+				continue
+			}
+			x.owners = append(x.owners, int32(owner))
+			outlines.add(outlineOf(m))
+		}
+	}
+	x.inner = newOpeningIndex(outlines.marks, isInner)
+	return x
+}
+
+func (f *finder) isOfIndex() bool { return f.matches != nil }
+
+// IsEmpty reports whether no document has a match.
+func (x *Index) IsEmpty() bool { return len(x.owners) == 0 }
+
+// Find returns the marked text in a document's chunks, title and metadata, with the longest first.
+// If it would take too long to find all, complete is false.
+func (x *Index) Find(doc *picketv1.Document) (matches []Match, complete bool) {
+	if x.IsEmpty() {
+		return nil, true
+	}
+	chunks := slices.Clone(doc.GetChunks())
+	for _, label := range append(markset.ValuesOf(doc), doc.GetTitle()) {
+		if len(label) >= markset.ShortSentence {
+			chunks = append(chunks, &picketv1.Chunk{Text: apart}, &picketv1.Chunk{Text: percentDecoded(label) + "."})
+		}
+	}
+	inner := *x.inner
+	inner.known = map[sizedOpening]*opened{}
+	f := &finder{
+		folded: foldChunks(chunks), wanted: x.wanted, inner: &inner, skeletons: &openingIndex{}, hit: make([]bool, len(chunks)),
+		found: map[mark]bool{}, matches: map[mark]Match{}, searched: map[[sha256.Size]byte]bool{},
+	}
+	f.budget = newBudget(len(f.text))
+	f.findSpelt(chunks)
+	matches = slices.SortedFunc(maps.Values(f.matches), func(a, b Match) int {
+		return cmp.Or(cmp.Compare(len(b.Folded), len(a.Folded)), bytes.Compare(a.Mark[:], b.Mark[:]))
+	})
+	answered := answeredSubject(doc.GetTitle())
+	for i, m := range matches {
+		matches[i].IsAnsweredSubject = slices.Contains(answered, m.Mark)
+		matches[i].Owner = int(x.owners[x.wanted.placeOf(m.Mark)])
+	}
+	return matches, f.left >= 0
+}
+
+// Has reports whether the set would find a match's text.
+func (m Marks) Has(match Match) bool {
+	for _, kind := range []byte{markset.Anywhere, markset.Sentence, markset.Figures} {
+		if m.hasAs(match.Mark, kind, kind|markset.Guessed, kind|markset.Quoted) {
+			return true
+		}
+	}
+	return m.hasAs(match.Mark, markset.EarlierAnywhere, markset.EarlierSentence)
+}

@@ -1,0 +1,171 @@
+package fingerprint
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
+	"larkmoor.example/picket/internal/schema/markset"
+)
+
+// Mail programs and their users write into the sentences that they quote: the addresses of links and pictures, initials
+// before each line, and answers between the lines. So text is also marked, and looked for, without those.
+
+var (
+	// spelledLink is an address that stands beside its words, or the place of a picture. Wrapping may break either.
+	spelledLink = lazy.NewRegexp(`(?i)<\s*` + addressStart + `[^<>]*>|\[\s*(?:` + addressStart + `|image:|signature_\d)[^\[\]]*\]|` +
+		`\(\s*` + addressStart + `[^()\s]*(?:\n[^()\s]+)*\s*\)`)
+	// initials come before the mark of a quotation, as in "AB> ".
+	initials = lazy.NewRegexp(`(?m)^[ \t>|]*(?:\pL[\pL\d._-]{0,15}>+[ \t]*)+`)
+)
+
+const addressStart = `(?:(?:https?|ftps?|file|mailto|tel|sip|callto|cid|x-msg|x-apple-data-detectors):|www\.|#m_)`
+
+// withoutMailSigns returns those readings of some chunks that differ from them.
+func withoutMailSigns(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
+	if bare, changed := rewritten(chunks, withoutLinksAndInitials); changed {
+		others = append(others, bare)
+	}
+	if quoted, changed := rewritten(chunks, onlyPrefixedLines); changed {
+		bare, _ := rewritten(quoted, func(text string) string { return withoutLinksAndInitials(text) + "\n" })
+		others = append(others, bare)
+	}
+	if len(others) > 0 {
+		chunks = others[0]
+	}
+	if joined, changed := withoutAnswers(chunks); changed {
+		others = append(others, joined)
+	}
+	return others
+}
+
+func withoutLinksAndInitials(text string) string {
+	if mayHaveInitials(text) {
+		text = initials.ReplaceAllString(text, "")
+	}
+	if strings.ContainsAny(text, "<[(") && (strings.Contains(text, ":") || strings.Contains(text, "www.") || strings.ContainsAny(text, "#_")) {
+		text = spelledLink.ReplaceAllString(text, " ")
+	}
+	return text
+}
+
+func mayHaveInitials(text string) bool { return strings.Contains(text, ">") }
+
+// onlyPrefixedLines drops the other lines of a text in which some have the mark of a quotation that its reader has left in.
+func onlyPrefixedLines(text string) string {
+	var kept strings.Builder
+	for line := range strings.Lines(text) {
+		rest := strings.TrimLeft(line, " \t")
+		isBarred := strings.HasPrefix(rest, "| ") && strings.Count(rest, "|") == 1
+		if isBarred || strings.HasPrefix(rest, ">") || mayHaveInitials(line) && initials.MatchString(line) {
+			kept.WriteString(line)
+		}
+	}
+	if kept.Len() == 0 {
+		return text
+	}
+	return kept.String()
+}
+
+// withoutAnswers drops the paragraphs between one that breaks off and the next that begins with a small letter.
+func withoutAnswers(chunks []*picketv1.Chunk) (joined []*picketv1.Chunk, changed bool) {
+	var paragraphs []string
+	var chunkOf []int
+	for i, chunk := range chunks {
+		for text := range strings.SplitSeq(chunk.GetText(), "\n\n") {
+			paragraphs, chunkOf = append(paragraphs, text), append(chunkOf, i)
+		}
+	}
+	last := -1 // the latest paragraph that may be the start of an unfinished sentence
+	for i, text := range paragraphs {
+		goesOn := unicode.IsLower(firstRune(strings.TrimLeft(text, " \t\n|>")))
+		if goesOn && last >= 0 && i > last+1 && i-last <= mostInterposed {
+			clear(paragraphs[last+1 : i])
+			changed = true
+		}
+		switch {
+		case breaksOff(text):
+			last = i
+		case goesOn:
+			last = -1
+		}
+	}
+	if !changed {
+		return nil, false
+	}
+	texts := make([][]string, len(chunks))
+	for i, text := range paragraphs {
+		texts[chunkOf[i]] = append(texts[chunkOf[i]], text)
+	}
+	for _, parts := range texts {
+		joined = append(joined, &picketv1.Chunk{Text: strings.Join(parts, "\n\n")})
+	}
+	return joined, true
+}
+
+// breaksOff tells a quoted line, which is about as long as a line can be, from a short answer without a full stop.
+func breaksOff(paragraph string) bool {
+	return !markset.EndsWithStop(paragraph) && markset.CountWords(paragraph) >= markset.RemarkWords
+}
+
+// A message's first chunk is one sentence of its reader's making, which ends with the subject. A reply repeats only that.
+var (
+	envelope    = lazy.NewRegexp(`(?s)(?:\bon \d{4}-\d\d-\d\d at \d\d:\d\d UTC|^Message(?: (?:from|to) .*?)??) about (.+)$`)
+	replyLabels = lazy.NewRegexp(`^(?i:(?:(?:re|fwd?|aw|wg|sv|vs|tr|rv|antw|r|i)(?:\[\d+\])? ?:|\[[^\]]{1,20}\])\s*)+`)
+)
+
+func subjectIn(text string) string {
+	if !strings.Contains(text, " UTC about ") && !strings.HasPrefix(text, "Message ") {
+		return ""
+	}
+	if found := envelope.FindStringSubmatch(text); found != nil {
+		return found[1]
+	}
+	return ""
+}
+
+// markSubject marks a subject and its sentences. Few words name a matter, and say nothing of it.
+func markSubject(subject string) (marks []mark) {
+	if subject == "" {
+		return nil
+	}
+	subject = replyLabels.ReplaceAllString(subject, "")
+	for _, part := range slices.AppendSeq([]string{subject}, sureSentences(subject)) {
+		if m := markPassage(part, markset.Sentence); m.Length() >= markset.ShortSentence && markset.CountWords(part) >= markset.StatementWords {
+			marks = append(marks, m)
+		}
+	}
+	return marks
+}
+
+// answeredSubject marks a title, if it is that of a reply.
+func answeredSubject(title string) []mark {
+	if !strings.Contains(title, ":") || !replyLabels.MatchString(title) {
+		return nil
+	}
+	return markSubject(title)
+}
+
+// Envelopes returns the chunks that name a subject: a message's first, and those of the messages that are attached to it.
+func Envelopes(chunks []*picketv1.Chunk) []*picketv1.Chunk {
+	var found []*picketv1.Chunk
+	for _, chunk := range chunks {
+		if subjectIn(chunk.GetText()) != "" {
+			found = append(found, chunk)
+		}
+	}
+	return found
+}
+
+// Subjects returns the marks of the subjects whose whole chunks are marked, as far as the set lacks them. Release 0.4.0 made none.
+func (m Marks) Subjects(chunks []*picketv1.Chunk) Marks {
+	var marks []mark
+	for _, chunk := range Envelopes(chunks) {
+		if m.hasCurrent(markPassage(chunk.GetText(), markset.Anywhere)) {
+			marks = append(marks, markSubject(subjectIn(chunk.GetText()))...)
+		}
+	}
+	return setOf(marks).Without(m)
+}
