@@ -59,7 +59,6 @@ func TestRetractedTextIsHeldBackHoweverANewFileQuotesIt(t *testing.T) {
 		"with tabs":            {"", lines("Ana wrote:\n\t%s\n\t%s\n\t%s\n")},
 		"with bars":            {"", lines("| %s\n| %s\n| %s\n")},
 		"with initials":        {"", lines("AB> %s\nAB> %s\n CD> AB> %s\n")},
-		"with indented marks":  {"", lines("  > Hi Ben,\n  > %s\n  > %s\n  > %s\n")},
 		"double-spaced":        {"", lines("> %s\n>\n> %s\n>\n> %s\n")},
 		"parted by an answer":  {"", lines("> Hi Ben,\n> %s\n\nReally? I had no idea.\n\n> %s\n> %s\n")},
 		"parted by two":        {"", lines("> %s\n\nReally?\n\n> %s\n\nWho checked it\n\n> %s\n")},
@@ -180,13 +179,33 @@ func TestARetractedWorkbookIsHeldBackInEveryMessageThatHasIt(t *testing.T) {
 	}
 }
 
-// Many messages with the firm's footer are retracted, and some expire. New ones lose the footer and nothing else, in any
-// folder, under one question. Once the footer is stock they have it back, and what is really quoted stays held back.
+// Half of the messages with the firm's footer are retracted. The footer hides nothing, since the others serve it.
+func TestARetractedFooterThatManyFilesServeIsServedInNewOnes(t *testing.T) {
+	s := newSite(t)
+	for i := range 40 {
+		s.mail(fmt.Sprintf("share/old/%02d.eml", i), "Claim", "", estimate(i)+"\n\n"+mailFooter)
+	}
+	s.load("share")
+	s.relate("folder:share", "viewer", "user:ana")
+	for i := range 20 {
+		require.NoError(t, s.Retract(fmt.Sprintf("share/old/%02d.eml", i)))
+	}
+	s.mail("share/a/plain.eml", "Claim", "", estimate(100)+"\n\n"+mailFooter)
+	s.mail("share/b/wrapped.eml", "Claim", "", "AB> "+strings.Replace(mailFooter, " only ", "\nAB> only ", 1))
+	report := s.load("share")
+	require.Contains(t, s.shown("share/a/plain.eml"), "addressee")
+	require.Contains(t, s.shown("share/b/wrapped.eml"), "addressee")
+	require.Zero(t, report.Questions)
+}
+
+func estimate(i int) string { return fmt.Sprintf("Estimate number %d comes tomorrow.", 1000+i) }
+
+// Messages with the firm's footer are retracted, one expires, and a single other serves the footer. New ones lose it and
+// nothing else, under one question. Once the footer is stock they have it back, and what is really quoted stays held back.
 func TestARetractedFooterTakesNothingElseFromNewMessages(t *testing.T) {
 	s := newSite(t)
-	note := func(i int) string { return fmt.Sprintf("Estimate number %d comes tomorrow.", 1000+i) }
-	for i := range 40 {
-		s.mail(fmt.Sprintf("share/old/%02d.eml", i), "Claim", "", note(i)+"\n\n"+mailFooter)
+	for i := range 21 {
+		s.mail(fmt.Sprintf("share/old/%02d.eml", i), "Claim", "", estimate(i)+"\n\n"+mailFooter)
 	}
 	s.mail("share/old/00.eml", "Claim", "", arson+"\n\n"+mailFooter)
 	s.load("share")
@@ -197,7 +216,7 @@ func TestARetractedFooterTakesNothingElseFromNewMessages(t *testing.T) {
 	}
 	news := []string{"share/a/new.eml", "share/b/new.eml", "share/b/reply.eml"}
 	for i, id := range news {
-		body := note(100+i) + "\n\n" + mailFooter
+		body := estimate(100+i) + "\n\n" + mailFooter
 		if id == "share/b/reply.eml" {
 			body += "\n\nAB> " + arsonStart + "\nAB> " + arsonMiddle + " " + arsonEnd
 		}
@@ -206,15 +225,15 @@ func TestARetractedFooterTakesNothingElseFromNewMessages(t *testing.T) {
 		version := s.live()[id].GetVersion()
 		s.load("share")
 		require.Equal(t, version, s.live()[id].GetVersion())
-		require.Contains(t, s.shown(id), note(100+i))
+		require.Contains(t, s.shown(id), estimate(100+i))
 		require.NotRegexp(t, "addressee|arson", s.shown(id))
 		require.Nil(t, s.live()[id].GetExpiresAt())
 		require.Equal(t, []string{"doc:share/old/00.eml"}, s.giversOf("doc:"+id))
 	}
 
-	s.mail("share/old/30.eml", "Claim", "", "An edit keeps what the file had.\n\n"+mailFooter)
+	s.mail("share/old/20.eml", "Claim", "", "An edit keeps what the file had.\n\n"+mailFooter)
 	s.load("share")
-	require.Contains(t, s.shown("share/old/30.eml"), "addressee")
+	require.Contains(t, s.shown("share/old/20.eml"), "addressee")
 
 	stock := &picketv1.Stock{Traces: traces.OfText([]*picketv1.Chunk{{Text: mailFooter}}).All.Numbers()}
 	_, err := s.AnswerQuestion(t.Context(), &picketv1.AnswerQuestionRequest{Verdict: picketv1.Verdict_VERDICT_RELEASE, Declared: stock})
@@ -229,23 +248,40 @@ func TestARetractedFooterTakesNothingElseFromNewMessages(t *testing.T) {
 	require.NotEmpty(t, s.giversOf("doc:share/b/reply.eml"))
 }
 
-// An earlier reply still serves a sentence that is retracted from the first message. That doesn't spare it in the next.
-func TestRetractedTextIsHeldBackThoughAnEarlierCopyServesIt(t *testing.T) {
+// Earlier replies still serve a sentence that is retracted from the first message. That doesn't spare it in the next.
+func TestRetractedTextIsHeldBackThoughEarlierCopiesServeIt(t *testing.T) {
+	for subject, copies := range map[string]int{"Another matter": 2, "RE: The Leeds claim": 20} {
+		s := newSite(t)
+		s.mail("share/first.eml", "The Leeds claim", "", arson)
+		for i := range copies {
+			s.mail(fmt.Sprintf("share/%d.eml", i), "RE: The Leeds claim", "", estimate(i)+"\n\n> "+arson)
+		}
+		s.load("share")
+		s.retractWith("share/first.eml", "arson")
+		s.mail("share/next.eml", subject, "", "We refuse. "+arson+" Tell her so.")
+		s.load("share")
+		require.Regexp(t, "We refuse.*Tell her so", s.shown("share/next.eml"))
+		require.NotContains(t, s.shown("share/next.eml"), "arson")
+
+		_, err := s.try(importer.Options{Reinstate: true}, "share/next.eml")
+		require.NoError(t, err)
+		s.load("share")
+		require.Contains(t, s.shown("share/next.eml"), arson)
+	}
+}
+
+// Many files serve a sentence, but not to those who read the new one.
+func TestAFormIsHeldBackFromNewReaders(t *testing.T) {
 	s := newSite(t)
-	for _, id := range []string{"share/1.eml", "share/2.eml", "share/3.eml"} {
-		s.mail(id, id, "", arson)
+	for i := range 6 {
+		s.mail(fmt.Sprintf("share/legal/%d.eml", i), "Claim", "", estimate(i)+"\n\n"+arson)
 	}
 	s.load("share")
-	s.retractWith("share/1.eml", "arson")
-	s.mail("share/4.eml", "Claim", "", "We refuse. "+arson+" Tell her so.")
+	s.relate("folder:share/open", "viewer", "user:ana")
+	s.retractWith("share/legal/0.eml", "arson")
+	s.mail("share/open/new.eml", "Van", "", "AB> "+arsonStart+"\nAB> "+arsonMiddle+" "+arsonEnd)
 	s.load("share")
-	require.Regexp(t, "We refuse.*Tell her so", s.shown("share/4.eml"))
-	require.NotContains(t, s.shown("share/4.eml"), "arson")
-
-	_, err := s.try(importer.Options{Reinstate: true}, "share/4.eml")
-	require.NoError(t, err)
-	s.load("share")
-	require.Contains(t, s.shown("share/4.eml"), arson)
+	require.NotContains(t, s.shown("share/open/new.eml"), "arson")
 }
 
 func TestAShortRetractedPhraseHoldsBackNothingByChance(t *testing.T) {

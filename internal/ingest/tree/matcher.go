@@ -44,8 +44,6 @@ type matcher struct {
 	vanishedElsewhere map[string]bool
 
 	quotations []quotation
-	// passages has the text of the quotations.
-	passages map[traceset.Trace]passage
 
 	// These are filled in as they are needed.
 	released  map[string][]string

@@ -6,14 +6,13 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/traceset"
-	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
 // Whatever text a file gains is compared with all that is retracted from other files, as a later version of those would be.
 // It needs no trace in common with them. A match is a quotation: that passage is held back, as a question, and nothing else
-// passes between the two files. Only stock is spared, and a short phrase that may be there by chance.
+// passes between the two files. Stock and a form's sentences are spared, and a short phrase that may be there by chance.
 
 // A quotation is the passages that a file repeats of one other's retracted text.
 type quotation struct {
@@ -35,101 +34,89 @@ func (m *matcher) findQuotations() {
 			if m.retracted.TakesQuotations {
 				m.quotations = append(m.quotations, q)
 			} else if slices.ContainsFunc(q.matches, m.isOnlyRetracted) { // so it is a copy, and may take all that one does
-				m.suspect(q.From, id, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, q.traces()...)
+				m.suspect(q.From, id, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, tracesOfMatches(q.matches)...)
 			}
 		}
 	}
 }
 
-// A passage says how many files have some matched text as a sentence or cell.
-type passage struct{ served, retracted int }
-
+// lookUpPassages adds the whereabouts of the text that some files' matches have.
 func (m *matcher) lookUpPassages(ids []string) {
 	var wanted traceset.Set
 	for _, id := range ids {
-		wanted = append(wanted, quotation{matches: m.retracted.matches[id]}.traces()...)
+		wanted = append(wanted, tracesOfMatches(m.retracted.compared[id].matches)...)
 	}
-	if len(wanted) == 0 || m.err != nil {
-		return
-	}
+	wanted = slices.DeleteFunc(wanted.Tidy(), func(t traceset.Trace) bool { return m.whereabouts[t] != nil })
 	var found map[traceset.Trace][]Holder
-	found, _, m.err = m.catalog.Holders(m.ctx, wanted.Tidy())
-	m.passages = map[traceset.Trace]passage{}
-	for t, holders := range found {
-		var p passage
-		for _, h := range holders {
-			if h.Roles&traces.Served != 0 && h.Exact && !isVacant(m.stored[h.ID]) {
-				p.served++
-			} else if m.stored[h.ID].GetHasRetractions() {
-				p.retracted++
-			}
-		}
-		m.passages[t] = p
+	if len(wanted) > 0 && m.err == nil {
+		found, _, m.err = m.catalog.Holders(m.ctx, wanted)
+	}
+	for _, t := range wanted {
+		m.whereabouts[t] = m.sortHolders(t, found[t])
 	}
 }
 
-func (m *matcher) passageOf(match fingerprint.Match) passage {
-	return m.passages[traces.OfFolded(match.Folded)]
+func (m *matcher) isServedAnywhere(match fingerprint.Match) bool {
+	return len(m.whereabouts[traces.OfFolded(match.Folded)].servers) > 0
 }
 
+// isOnlyRetracted reports whether a match is a whole sentence, cell or subject that no file serves.
 func (m *matcher) isOnlyRetracted(match fingerprint.Match) bool {
-	p := m.passageOf(match)
-	return p.served == 0 && (p.retracted > 0 || match.IsAnsweredSubject)
+	return !m.isServedAnywhere(match) && (len(m.whereabouts[traces.OfFolded(match.Folded)].retractors) > 0 || match.IsAnsweredSubject)
 }
 
-// quotationsOf names as few documents as have all of a file's matches, so that one answer frees a passage that many have.
-func (m *matcher) quotationsOf(id string) (found []quotation) {
-	r := &m.retracted
-	if len(r.matches[id]) == 0 {
-		return nil
-	}
-	settled := []string{id}
+// settledFor returns the documents whose marks a file has or gets anyway, or that a person has freed it from.
+func (m *matcher) settledFor(id string) []string {
+	settled := append([]string{id}, m.releasedGivers(id)...)
 	for _, l := range m.linksTo[id] {
 		if l.bond&(quotes|derives) != 0 {
 			settled = append(settled, l.From)
 		}
 	}
-	isQuoted := map[string]bool{} // the file surely has text of these
-	for _, match := range r.matches[id] {
+	if m.isUnchanged(id) { // it is loaded again, as after the release of a whole retraction
+		settled = append(settled, m.retracted.givers[id]...)
+	}
+	return settled
+}
+
+// quotationsOf names as few documents as have all of a file's matches, so that one answer frees a passage that many have.
+func (m *matcher) quotationsOf(id string) (found []quotation) {
+	r := &m.retracted
+	matches := r.compared[id].matches
+	if len(matches) == 0 {
+		return nil
+	} else if !r.compared[id].isReply {
+		matches = withoutPassages(matches, m.formsAmong(tracesOfMatches(matches), id))
+	}
+	settled, isQuoted := m.settledFor(id), map[string]bool{}
+	for _, match := range matches {
 		has := func(from string) bool { return r.Of[from].Has(match) }
-		from, isSettled := r.owners[match.Owner], slices.ContainsFunc(settled, has)
-		if i := slices.IndexFunc(found, func(q quotation) bool { return has(q.From) }); i >= 0 {
+		from := r.owners[match.Owner]
+		i := slices.IndexFunc(found, func(q quotation) bool { return q.From == from || has(q.From) })
+		if i >= 0 {
 			from = found[i].From
 		}
 		isQuoted[from] = isQuoted[from] || !match.IsShort() && m.isOnlyRetracted(match)
-		if isSettled || from == id || match.IsShort() && !m.isTelling(match, id, isQuoted[from]) {
+		if from == id || slices.Contains(m.releasedGivers(id), from) || slices.ContainsFunc(settled, has) ||
+			match.IsShort() && !m.isTelling(match, id, isQuoted[from]) {
 			continue
 		}
-		i := slices.IndexFunc(found, func(q quotation) bool { return q.From == from })
 		if i < 0 {
 			i, found = len(found), append(found, quotation{Move: Move{from, id}})
 		}
 		found[i].matches = append(found[i].matches, match)
 	}
-	return m.withoutReleased(found)
+	return found
 }
 
 // isTelling reports whether a short phrase is more than chance. No file may serve it. It must also stand beside a long
 // passage of its owner, or be a sentence or cell of the file, or be a sentence that ends one of the file's.
 func (m *matcher) isTelling(match fingerprint.Match, id string, isBesideLong bool) bool {
 	if isBesideLong {
-		return m.passageOf(match).served == 0
+		return !m.isServedAnywhere(match)
 	}
 	standsAlone := m.files[id].text.All.Has(traces.OfFolded(match.Folded)) || match.IsSentence() && match.EndsSentence
 	return standsAlone && m.isOnlyRetracted(match)
-}
-
-// withoutReleased also leaves out what the file repeats of others, if a person has released the same text in it.
-func (m *matcher) withoutReleased(all []quotation) (open []quotation) {
-	for _, q := range all {
-		q.matches = slices.DeleteFunc(q.matches, func(match fingerprint.Match) bool {
-			return slices.ContainsFunc(m.releasedGivers(q.To), func(from string) bool { return from == q.From || m.retracted.Of[from].Has(match) })
-		})
-		if len(q.matches) > 0 {
-			open = append(open, q)
-		}
-	}
-	return open
 }
 
 func (m *matcher) releasedGivers(id string) []string {
@@ -144,8 +131,8 @@ func (m *matcher) releasedGivers(id string) []string {
 	return m.released["doc:"+id]
 }
 
-func (q quotation) traces() (all traceset.Set) {
-	for _, match := range q.matches {
+func tracesOfMatches(matches []fingerprint.Match) (all traceset.Set) {
+	for _, match := range matches {
 		all = append(all, traces.OfFolded(match.Folded))
 	}
 	return all.Tidy()
@@ -153,15 +140,15 @@ func (q quotation) traces() (all traceset.Set) {
 
 // askOfQuotations fills in the plan's quotations, and reads the marks that Complete needs.
 func (m *matcher) askOfQuotations(plan *Plan) {
-	plan.quotations, plan.TooSlow = map[string][]*picketv1.Quotation{}, besides("", m.retracted.tooSlow)
-	for _, q := range m.quotations {
-		s := &picketv1.Suspicion{Giver: "doc:" + q.From, Taker: "doc:" + q.To, Reason: picketv1.Suspicion_REASON_COPIED_TEXT}
-		shared := q.traces()
-		for _, t := range shared[:min(len(shared), validate.MaxItems)] {
-			files := max(1, m.passages[t].served+m.passages[t].retracted)
-			s.Traces = append(s.Traces, &picketv1.SharedTrace{Hash: uint64(t), Files: uint32(files)})
+	plan.quotations = map[string][]*picketv1.Quotation{}
+	for _, id := range m.arrivals {
+		if c, isCompared := m.retracted.compared[id]; isCompared && !c.complete {
+			plan.TooSlow = append(plan.TooSlow, id)
 		}
-		plan.Suspicions = append(plan.Suspicions, s)
+	}
+	for _, q := range m.quotations {
+		asked := &link{Move: q.Move, traces: tracesOfMatches(q.matches), reason: picketv1.Suspicion_REASON_COPIED_TEXT}
+		plan.Suspicions = append(plan.Suspicions, m.suspicionOf(asked, false))
 		plan.quotations[q.To] = append(plan.quotations[q.To], &picketv1.Quotation{From: q.From, Marks: fingerprint.QuotedMarks(q.matches)})
 	}
 	m.readMarks(slices.DeleteFunc(slices.Collect(maps.Keys(m.files)), func(id string) bool { return !m.hasText(id) || !isServed(m.stored[id]) }))

@@ -22,11 +22,12 @@ type retractedText struct {
 	// owners has the ids of the sets in the index, which is nil until the first comparison.
 	owners []string
 	index  *fingerprint.Index
-	// subjects has the marks that the cluster lacks of retracted messages, since an earlier release made none.
-	subjects map[string]fingerprint.Marks
-	// matches has those of each file that has been compared, and tooSlow the files that may have more.
-	matches map[string][]fingerprint.Match
-	tooSlow []string
+	// givers has, by file, the owners that an earlier import has linked it to.
+	givers map[string][]string
+	// threads has the subjects of the owners that are messages.
+	threads map[string]bool
+	// compared has each file that has been.
+	compared map[string]comparison
 }
 
 // readMarks fetches those of the documents among some that have retractions.
@@ -55,21 +56,24 @@ func (t *Tree) restrictsText(id string) bool {
 // indexRetracted puts the documents that text was retracted from before those that took it from them, so that a thread is one question.
 func (m *matcher) indexRetracted() {
 	r := &m.retracted
+	r.givers, r.threads, r.compared = map[string][]string{}, map[string]bool{}, map[string]comparison{}
 	isTaker := map[string]int{}
 	for id := range r.Of {
 		isTaker[m.stored[id].GetMovedTo()] = 1
 		for _, transfer := range m.stored[id].GetTransfers() {
-			isTaker[transfer.GetTo()] = 1
+			isTaker[transfer.GetTo()], r.givers[transfer.GetTo()] = 1, append(r.givers[transfer.GetTo()], id)
 		}
 	}
 	r.owners = slices.SortedFunc(maps.Keys(r.Of), func(a, b string) int { return cmp.Or(isTaker[a]-isTaker[b], cmp.Compare(a, b)) })
-	r.subjects, r.matches = map[string]fingerprint.Marks{}, map[string][]fingerprint.Match{}
 	sets := make([]fingerprint.Marks, len(r.owners))
 	for i, id := range r.owners {
-		if f := m.files[id]; f != nil {
-			r.subjects[id] = r.Of[id].Subjects(f.envelopes)
+		if sets[i] = r.Of[id]; m.files[id] == nil || !m.restrictsText(id) {
+			continue
 		}
-		sets[i] = fingerprint.Union(r.Of[id], r.subjects[id])
+		sets[i] = fingerprint.Union(sets[i], sets[i].Subjects(m.files[id].envelopes))
+		for _, envelope := range m.files[id].envelopes {
+			r.threads[fingerprint.ThreadOf(envelope)] = true
+		}
 	}
 	r.index = fingerprint.NewIndex(sets)
 }
@@ -80,29 +84,54 @@ func (m *matcher) compareWithRetracted(ids []string) {
 	if r.index == nil {
 		m.indexRetracted()
 	}
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { _, known := r.matches[id]; return known || r.index.IsEmpty() })
-	matches, complete := make([][]fingerprint.Match, len(ids)), make([]bool, len(ids))
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { _, known := r.compared[id]; return known || r.index.IsEmpty() })
+	results := make([]comparison, len(ids))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, id := range ids {
-		own := m.ownTraces(id)
+		own, forms := m.ownTraces(id), m.formsAmong(m.gainedAt(id), id)
 		group.Go(func() error {
 			doc, err := m.readAgain(id)
-			if err != nil {
-				return err
+			if err == nil {
+				results[i] = r.compare(doc, own, forms, m.Stock.Traces)
 			}
-			if matches[i], complete[i] = r.index.Find(doc); len(matches[i]) > 0 {
-				matches[i] = withoutSpared(r.index, doc, matches[i], own, m.Stock.Traces)
-			}
-			return m.ctx.Err()
+			return cmp.Or(err, m.ctx.Err())
 		})
 	}
 	m.err = cmp.Or(m.err, group.Wait())
 	for i, id := range ids {
-		if r.matches[id] = matches[i]; !complete[i] {
-			r.tooSlow = append(r.tooSlow, id)
-		}
+		r.compared[id] = results[i]
 	}
+}
+
+// A comparison is the retracted text that one file gains.
+type comparison struct {
+	matches []fingerprint.Match
+	// complete is false if it took too long to find all. isReply says that the file answers a message with retracted text.
+	complete, isReply bool
+}
+
+// compare spares some of a document's sentences. In a reply to a message with retracted text, none is a form's.
+func (r *retractedText) compare(doc *picketv1.Document, own, forms, stock traceset.Set) (c comparison) {
+	if c.matches, c.complete = r.index.Find(doc); len(c.matches) == 0 {
+		return c
+	}
+	thread := fingerprint.AnsweredThread(doc.GetTitle())
+	c.isReply = thread != "" && r.threads[thread] || slices.ContainsFunc(c.matches, func(m fingerprint.Match) bool { return m.IsAnsweredSubject })
+	if !c.isReply {
+		own = own.Union(forms)
+	}
+	c.matches = withoutSpared(r.index, doc, c.matches, own, stock)
+	return c
+}
+
+// formsAmong returns the traces that are part of a form, such as a footer: several files serve each to all who will read another.
+// To hold those back would hide nothing, and one retracted letter would leave every later one blank.
+func (m *matcher) formsAmong(some traceset.Set, id string) traceset.Set {
+	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool {
+		w := m.whereabouts[t]
+		return w == nil || len(w.servers) <= fewHolders || !m.isOpen(t, id, nil)
+	})
 }
 
 // ownTraces returns those that a file had at the last import, under whatever name. A retraction elsewhere leaves it those.
@@ -118,27 +147,33 @@ func (m *matcher) ownTraces(id string) (own traceset.Set) {
 	return own
 }
 
-// withoutSpared takes all the matches of a document, and leaves out those in its own sentences and in stock.
+// withoutSpared takes all the matches of a document, and leaves out those in some of its sentences, and in stock.
 func withoutSpared(index *fingerprint.Index, doc *picketv1.Document, all []fingerprint.Match, own, stock traceset.Set) []fingerprint.Match {
 	if len(own)+len(stock) == 0 {
 		return all
-	}
-	var spared [][]byte // a sentence that is wrapped anew has no trace in the document
-	for _, match := range all {
-		if stock.Has(traces.OfFolded(match.Folded)) {
-			spared = append(spared, match.Folded)
-		}
 	}
 	matches, complete := index.Find(fingerprint.WithoutSentences(doc, func(folded []byte) bool {
 		t := traces.OfFolded(folded)
 		return own.Has(t) || stock.Has(t)
 	}))
 	if !complete {
-		matches = slices.Clone(all)
+		matches = all
 	}
-	return slices.DeleteFunc(matches, func(match fingerprint.Match) bool {
+	return withoutPassages(matches, stock)
+}
+
+// withoutPassages leaves out the matches whose text has one of some traces, or lies in such a text, or is made of several.
+// A sentence that is wrapped anew has no trace in its document, and only its match tells which it is.
+func withoutPassages(matches []fingerprint.Match, spared traceset.Set) []fingerprint.Match {
+	var texts [][]byte
+	for _, match := range matches {
+		if spared.Has(traces.OfFolded(match.Folded)) {
+			texts = append(texts, match.Folded)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(matches), func(match fingerprint.Match) bool {
 		rest := match.Folded
-		for _, text := range spared {
+		for _, text := range texts {
 			if bytes.Contains(text, match.Folded) {
 				return true
 			}

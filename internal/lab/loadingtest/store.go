@@ -292,6 +292,7 @@ func (s *Store) ListDocuments(
 			if keys.TitleWithheld(id, v) {
 				doc.Content.Title = ""
 			}
+			doc.Content = proto.CloneOf(doc.Content)
 			keys.WithheldValues(id, v).RemoveFrom(doc.Content)
 		}
 		resp.Documents = append(resp.Documents, doc)

@@ -103,7 +103,7 @@ func (x *Index) Find(doc *picketv1.Document) (matches []Match, complete bool) {
 	matches = slices.SortedFunc(maps.Values(f.matches), func(a, b Match) int {
 		return cmp.Or(cmp.Compare(len(b.Folded), len(a.Folded)), bytes.Compare(a.Mark[:], b.Mark[:]))
 	})
-	answered := answeredSubject(doc.GetTitle())
+	answered := markSubject(answeredSubject(doc.GetTitle()))
 	for i, m := range matches {
 		matches[i].IsAnsweredSubject = slices.Contains(answered, m.Mark)
 		matches[i].Owner = int(x.owners[x.wanted.placeOf(m.Mark)])

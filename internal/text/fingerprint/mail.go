@@ -140,13 +140,24 @@ func markSubject(subject string) (marks []mark) {
 	return marks
 }
 
-// answeredSubject marks a title, if it is that of a reply.
-func answeredSubject(title string) []mark {
-	if !strings.Contains(title, ":") || !replyLabels.MatchString(title) {
-		return nil
+// answeredSubject returns what follows the labels in the title of a reply or a forward, and otherwise "".
+func answeredSubject(title string) string {
+	if !strings.Contains(title, ":") {
+		return ""
 	}
-	return markSubject(title)
+	if subject := replyLabels.ReplaceAllString(title, ""); strings.Contains(title[:len(title)-len(subject)], ":") {
+		return subject
+	}
+	return ""
 }
+
+// ThreadOf names the thread of a message, by one of its Envelopes.
+func ThreadOf(envelope *picketv1.Chunk) string {
+	return string(fold(replyLabels.ReplaceAllString(subjectIn(envelope.GetText()), "")))
+}
+
+// AnsweredThread names the thread that a title answers or forwards, or returns "".
+func AnsweredThread(title string) string { return string(fold(answeredSubject(title))) }
 
 // Envelopes returns the chunks that name a subject: a message's first, and those of the messages that are attached to it.
 func Envelopes(chunks []*picketv1.Chunk) []*picketv1.Chunk {

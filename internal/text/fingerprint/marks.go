@@ -385,8 +385,11 @@ func (f *finder) findSpelt(chunks []*picketv1.Chunk) {
 func (f *finder) findRespelt(marks []mark, chunks []*picketv1.Chunk) {
 	for _, respelt := range spellings(chunks) {
 		other := f.in(respelt)
-		other.hit = f.hit
 		other.findAll(marks, respelt)
+		for i, isHit := range other.hit {
+			isLeftOut := len(other.chunk(i)) == 0 && len(f.chunk(i)) > 0 // it only interrupts the passage
+			f.hit[i] = f.hit[i] || isHit && !isLeftOut
+		}
 	}
 }
 
