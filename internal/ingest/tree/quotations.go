@@ -115,7 +115,7 @@ func (m *matcher) isTelling(match fingerprint.Match, id string, isBesideLong boo
 	if isBesideLong {
 		return !m.isServedAnywhere(match)
 	}
-	standsAlone := m.files[id].text.All.Has(traces.OfFolded(match.Folded)) || match.IsSentence() && match.EndsSentence
+	standsAlone := match.IsBounded || m.files[id].text.All.Has(traces.OfFolded(match.Folded)) || match.IsSentence() && match.EndsSentence
 	return standsAlone && m.isOnlyRetracted(match)
 }
 

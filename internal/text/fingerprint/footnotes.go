@@ -389,7 +389,7 @@ func (f *finder) tryJoined(text []byte, whole span) {
 	endsWord := f.gaps[whole.end] == betweenWords || f.gaps[whole.end] == inWord && isDigit(rune(f.text[whole.end]))
 	m := markset.NewMark(text, markset.Anywhere)
 	for _, m := range []mark{m, m.As(markset.Sentence)} {
-		if endsWord && f.accepts(m, text, whole.end) {
+		if endsWord && f.accepts(m, text, whole) {
 			f.hitChunks(whole.start, whole.end)
 		}
 	}

@@ -20,6 +20,8 @@ type Index struct {
 	wanted *markIndex
 	// owners has, for each of the wanted marks, the first of the sets that has it.
 	owners []int32
+	// isGuess says of each that no set is sure of its text's bounds.
+	isGuess []bool
 	inner  *openingIndex
 }
 
@@ -27,14 +29,18 @@ type Index struct {
 // marks many open as a table does by chance, and each would be tried without every choice of that table's numbers.
 const mostIndexedNumbers = 5
 
+// longPart is the letters from which a guessed part of a sentence counts within another. Contracts are full of shorter ones,
+// such as "without the prior written consent of the other party".
+const longPart = 2 * phraseSize
+
 // A Match is marked text that a document has.
 type Match struct {
 	Mark markset.Mark
 	// Owner is the position of the first set with the mark.
 	Owner  int
 	Folded []byte
-	// EndsSentence says that one of the document's sentences ends where the text does.
-	EndsSentence bool
+	// EndsSentence says that one of the document's sentences ends where the text does, and IsBounded that one also begins with it.
+	EndsSentence, IsBounded bool
 	// IsAnsweredSubject says that the document answers or forwards a message with the text as its subject.
 	IsAnsweredSubject bool
 }
@@ -48,10 +54,11 @@ func (m Match) IsSentence() bool { return m.Mark.Kind() == markset.Sentence }
 // NewIndex leaves out the marks that the sets have from quotations, since the text's first owner has them too.
 func NewIndex(sets []Marks) *Index {
 	return newIndex(sets, func(m mark) bool {
-		isGuess := m.Kind()&markset.Guessed != 0
-		return !isQuoted(m) && m.Kind() != markset.Clause && m.Length() >= markset.ShortSentence && (!isGuess || m.Length() >= phraseSize)
+		return !isQuoted(m) && m.Kind() != markset.Clause && m.Length() >= markset.ShortSentence
 	})
 }
+
+func isGuessed(m mark) bool { return m.Kind()&markset.Guessed != 0 }
 
 func newIndex(sets []Marks, counts func(mark) bool) *Index {
 	total := 0
@@ -64,11 +71,16 @@ func newIndex(sets []Marks, counts func(mark) bool) *Index {
 	for owner, set := range sets {
 		for _, stored := range set.list() {
 			m := asSought(stored)
-			if !counts(stored) || !isInner(m) || !x.wanted.add(m) {
+			if !counts(stored) || !isInner(m) {
 				continue
 			}
-			x.owners = append(x.owners, int32(owner))
-			outlines.add(outlineOf(m))
+			if at := x.wanted.placeOf(m); at < 0 {
+				x.wanted.add(m)
+				x.owners, x.isGuess = append(x.owners, int32(owner)), append(x.isGuess, isGuessed(stored))
+				outlines.add(outlineOf(m))
+			} else if x.isGuess[at] && !isGuessed(stored) {
+				x.owners[at], x.isGuess[at] = int32(owner), false
+			}
 		}
 	}
 	x.inner = newOpeningIndex(outlines.marks, isInner)
@@ -76,6 +88,18 @@ func newIndex(sets []Marks, counts func(mark) bool) *Index {
 }
 
 func (f *finder) isOfIndex() bool { return f.matches != nil }
+
+func (f *finder) noteMatch(m mark, text []byte, passage span) {
+	match, isKnown := f.matches[m]
+	if !isKnown {
+		match = Match{Mark: m, Folded: slices.Clone(text)}
+	}
+	_, begins := slices.BinarySearch(f.sentenceEnds, passage.start)
+	_, ends := slices.BinarySearch(f.sentenceEnds, passage.end)
+	match.EndsSentence = match.EndsSentence || ends
+	match.IsBounded = match.IsBounded || ends && (begins || passage.start == 0)
+	f.matches[m] = match
+}
 
 // IsEmpty reports whether no document has a match.
 func (x *Index) IsEmpty() bool { return len(x.owners) == 0 }
@@ -102,6 +126,9 @@ func (x *Index) Find(doc *picketv1.Document) (matches []Match, complete bool) {
 	f.findSpelt(chunks)
 	matches = slices.SortedFunc(maps.Values(f.matches), func(a, b Match) int {
 		return cmp.Or(cmp.Compare(len(b.Folded), len(a.Folded)), bytes.Compare(a.Mark[:], b.Mark[:]))
+	})
+	matches = slices.DeleteFunc(matches, func(m Match) bool {
+		return x.isGuess[x.wanted.placeOf(m.Mark)] && !m.IsBounded && len(m.Folded) < longPart
 	})
 	answered := markSubject(answeredSubject(doc.GetTitle()))
 	for i, m := range matches {

@@ -157,7 +157,7 @@ func (f *finder) tryAround(start, cut, resume, end int) {
 		return
 	}
 	text := slices.Concat(f.text[start:cut], f.text[resume:end])
-	if f.accepts(markset.NewMark(text, markset.Sentence), text, end) {
+	if f.accepts(markset.NewMark(text, markset.Sentence), text, span{start, end}) {
 		f.hitChunks(start, cut)
 		f.hitChunks(resume, end)
 	}

@@ -447,21 +447,20 @@ func (f *finder) try(start, end int) {
 	}
 	m := markset.NewMark(f.text[start:end], markset.Anywhere)
 	for _, m := range []mark{m, m.As(markset.Sentence), m.As(markset.Figures)} {
-		if f.accepts(m, f.text[start:end], end) {
+		if f.accepts(m, f.text[start:end], span{start, end}) {
 			f.hitChunks(start, end)
 		}
 	}
 }
 
-// accepts notes a mark as found, if it is wanted. text is what it was made from, which ends at a place in the folded text.
-func (f *finder) accepts(m mark, text []byte, end int) bool {
+// accepts notes a mark as found, if it is wanted. text is what it was made from, which is all or part of a passage.
+func (f *finder) accepts(m mark, text []byte, passage span) bool {
 	if !f.wanted.has(m) || f.onlySentences && m.Kind() != markset.Sentence {
 		return false
 	}
 	f.found[m] = true
-	if f.isOfIndex() && !f.matches[m].EndsSentence {
-		_, endsSentence := slices.BinarySearch(f.sentenceEnds, end)
-		f.matches[m] = Match{Mark: m, Folded: slices.Clone(text), EndsSentence: endsSentence}
+	if f.isOfIndex() {
+		f.noteMatch(m, text, passage)
 	}
 	return true
 }
