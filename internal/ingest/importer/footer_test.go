@@ -1,7 +1,11 @@
 package importer_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestAFooterThatLaterFilesHaveTooBringsThemNoWallUnasked(t *testing.T) {
@@ -27,5 +31,54 @@ func TestAFooterThatLaterFilesHaveTooBringsThemNoWallUnasked(t *testing.T) {
 				s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, other+".md")
 			}
 		})
+	}
+}
+
+// A restricted file with the firm's footer is deleted. Files that arrive later with that footer, which many others serve, are
+// neither retracted nor expired, and only a letter in the same folder gets its wall. No new message is ever taken for it.
+func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
+	for _, ending := range []string{".eml", ".txt"} {
+		for name, restrict := range map[string]func(s *site, id string){
+			"retracted": func(s *site, id string) { require.NoError(s.t, s.Retract(id)) },
+			"expired":   func(s *site, id string) { require.NoError(s.t, s.SetExpiry(id, new(int64(1)))) },
+			"walled":    func(s *site, id string) { s.wall("doc:" + id) },
+		} {
+			t.Run(name+ending, func(t *testing.T) {
+				t.Parallel()
+				s := openSite(t)
+				write := func(name, text string) string {
+					s.mail("share/"+name+ending, "Claim", "", text+"\n\n"+mailFooter)
+					return "share/" + name + ending
+				}
+				requireOpen := func(id string) {
+					require.Regexp(t, "Estimate.*addressee", s.shown(id))
+					require.Nil(t, s.live()[id].GetExpiresAt())
+				}
+				for i := range 5 {
+					write(fmt.Sprint("flat/", i), estimate(i))
+				}
+				gone := write("flat/diagnosis", arson)
+				s.load("share")
+				restrict(s, gone)
+				s.remove(gone)
+				if ending == ".eml" {
+					tonight := write("other/tonight", estimate(10))
+					require.Zero(t, s.load("share").Questions)
+					requireOpen(tonight)
+				}
+				s.load("share")
+
+				elsewhere, beside := write("other/later", estimate(11)), write("flat/later", estimate(12))
+				s.load("share")
+				requireOpen(elsewhere)
+				requireOpen(beside)
+				require.True(t, s.isServedToAna(elsewhere))
+				require.Equal(t, name != "walled" || ending == ".eml", s.isServedToAna(beside))
+
+				again := write("other/again", arson)
+				s.load("share")
+				require.False(t, s.isServedToAna(again) && s.live()[again].GetExpiresAt() == nil && strings.Contains(s.shown(again), "arson"))
+			})
+		}
 	}
 }

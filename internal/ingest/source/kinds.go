@@ -135,3 +135,6 @@ func NameUnread(paths []string) (lines, others []string) {
 	}
 	return lines, others
 }
+
+// IsMessage goes by a file's name.
+func IsMessage(name string) bool { return slices.Contains([]string{eml, msg}, kindByName(name)) }

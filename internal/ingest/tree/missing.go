@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/schema/traceset"
 )
 
@@ -28,11 +29,16 @@ func (m *matcher) findMissing() {
 	byTrace := map[traceset.Trace][]string{}
 	for _, to := range newFiles {
 		candidates := slices.Concat(index.byName[stem(to)], index.byFolder[path.Dir(to)], index.erased)
+		if !source.IsMessage(to) {
+			candidates = append(candidates, index.messagesByFolder[path.Dir(to)]...)
+		}
 		for _, t := range m.gainedAt(to) {
 			if _, known := byTrace[t]; !known {
 				byTrace[t] = m.missingHolders(t)
 			}
-			candidates = append(candidates, byTrace[t]...)
+			if len(byTrace[t]) > 0 {
+				candidates = append(candidates, m.suspectsBy(t, byTrace[t], to)...)
+			}
 		}
 		candidates = besides(to, candidates)
 		m.readAccess(candidates)
@@ -191,12 +197,14 @@ func (m *matcher) missingHolders(t traceset.Trace) (ids []string) {
 // A missingIndex finds the missing documents that some new files may be, other than by a trace that isn't stock.
 type missingIndex struct {
 	byName, byFolder map[string][]string
+	// messagesByFolder has the messages that vanished before this import. Their folder makes no other message a suspect.
+	messagesByFolder map[string][]string
 	// erased is those of whose text nothing is known.
 	erased []string
 }
 
 func (m *matcher) indexMissing(newFiles []string) missingIndex {
-	index := missingIndex{byName: map[string][]string{}, byFolder: map[string][]string{}}
+	index := missingIndex{byName: map[string][]string{}, byFolder: map[string][]string{}, messagesByFolder: map[string][]string{}}
 	names, folders := map[string]bool{}, map[string]bool{}
 	for _, id := range newFiles {
 		names[stem(id)], folders[path.Dir(id)] = true, true
@@ -207,7 +215,11 @@ func (m *matcher) indexMissing(newFiles []string) missingIndex {
 			continue
 		}
 		index.byName[stem(id)] = append(index.byName[stem(id)], id)
-		index.byFolder[path.Dir(id)] = append(index.byFolder[path.Dir(id)], id)
+		byFolder := index.byFolder
+		if source.IsMessage(id) && !m.vanishesNow(id) {
+			byFolder = index.messagesByFolder
+		}
+		byFolder[path.Dir(id)] = append(byFolder[path.Dir(id)], id)
 		if isErased {
 			index.erased = append(index.erased, id)
 		}
@@ -218,16 +230,20 @@ func (m *matcher) indexMissing(newFiles []string) missingIndex {
 // compareMissing links a missing document to a new file, if the two share anything that counts.
 func (m *matcher) compareMissing(from, to string) {
 	shared := m.has(to).Among(m.ever(from))
-	evidence := evidence{traces: shared.Without(m.Stock.Traces)}
+	evidence := evidence{traces: slices.DeleteFunc(shared.Without(m.Stock.Traces), func(t traceset.Trace) bool {
+		return !m.goesByForms(from, to) && m.isForm(t, to)
+	})}
 	isNamesake, isBeside := stem(from) == stem(to), path.Dir(from) == path.Dir(to) && !m.Stock.Folders[path.Dir(to)]
 	if isNamesake && !m.Stock.Names[stem(to)] {
 		evidence.name = stem(to)
 	}
-	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0 || m.mayBeReplaced(from, to)) { // stock still counts within one folder
+	if evidence.isEmpty() && isBeside && (isNamesake || m.mayBeReplaced(from, to) || len(shared) > 0 && m.goesByForms(from, to)) {
 		evidence.folder = path.Dir(to)
 	}
 	if !evidence.isEmpty() || len(m.stored[from].GetSketch()) == 0 && m.mayBeErased(from, to) {
 		m.suspectOfMissing(from, to, wholly, evidence)
+	} else if isBeside && len(shared) > 0 && !areMessages(from, to) {
+		m.suspectOfWalls(from, to)
 	}
 }
 

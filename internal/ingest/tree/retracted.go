@@ -125,15 +125,6 @@ func (r *retractedText) compare(doc *picketv1.Document, own, forms, stock traces
 	return c
 }
 
-// formsAmong returns the traces that are part of a form, such as a footer: several files serve each to all who will read another.
-// To hold those back would hide nothing, and one retracted letter would leave every later one blank.
-func (m *matcher) formsAmong(some traceset.Set, id string) traceset.Set {
-	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool {
-		w := m.whereabouts[t]
-		return w == nil || len(w.servers) <= fewHolders || !m.isOpen(t, id, nil)
-	})
-}
-
 // ownTraces returns those that a file had at the last import, under whatever name. A retraction elsewhere leaves it those.
 func (m *matcher) ownTraces(id string) (own traceset.Set) {
 	if !isVacant(m.stored[id]) {

@@ -216,6 +216,9 @@ func (m *matcher) linkLosers(losers []string, t traceset.Trace, to string) {
 	}
 	for _, from := range losers {
 		isRetracted := m.whereabouts[t].retractors[from]
+		if m.isForm(t, to) && areMessages(from, to) {
+			continue
+		}
 		if from != to && (len(losers) <= manyFiles || isRetracted || m.mayRestrict(from, to)) {
 			m.suspect(from, to, moved, picketv1.Suspicion_REASON_MOVED_TEXT, t).count(isRetracted || m.isStricter(from, to))
 		}

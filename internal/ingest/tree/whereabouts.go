@@ -22,6 +22,11 @@ type whereabouts struct {
 	isChecked bool
 	// source is what soleSource has found.
 	source *string
+	// isForm is what the method of that name has found for the file lastAsked.
+	lastAsked string
+	isForm    bool
+	// vanishing is its missing holders that this import is the first to miss, once they are known.
+	vanishing *[]string
 }
 
 func (w *whereabouts) isLost() bool {
