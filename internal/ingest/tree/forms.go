@@ -30,7 +30,9 @@ func (m *matcher) formsAmong(some traceset.Set, id string) traceset.Set {
 
 // goesByForms reports whether forms link a missing file to a new one all the same. They do in the import that sees it go, since
 // a draft may change its name and each sentence of its own at once. Nobody edits a message.
-func (m *matcher) goesByForms(from, to string) bool { return !areMessages(from, to) && m.vanishesNow(from) }
+func (m *matcher) goesByForms(from, to string) bool {
+	return !areMessages(from, to) && m.vanishesNow(from)
+}
 
 func areMessages(a, b string) bool { return source.IsMessage(a) && source.IsMessage(b) }
 

@@ -22,7 +22,7 @@ type Index struct {
 	owners []int32
 	// isGuess says of each that no set is sure of its text's bounds.
 	isGuess []bool
-	inner  *openingIndex
+	inner   *openingIndex
 }
 
 // mostIndexedNumbers bounds the small numbers in a passage of which some are tried as footnotes' marks. Among millions of
