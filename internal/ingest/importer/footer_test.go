@@ -35,11 +35,12 @@ func TestAFooterThatLaterFilesHaveTooBringsThemNoWallUnasked(t *testing.T) {
 }
 
 // A restricted file with the firm's footer is deleted. Files that arrive later with that footer, which many others serve, are
-// neither retracted nor expired, and only a letter in the same folder gets its wall. No new message is ever taken for it.
+// neither retracted nor expired, and only a letter gets its wall. A message keeps its own words even if the retracted chunk had the footer.
 func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 	for _, ending := range []string{".eml", ".txt"} {
 		for name, restrict := range map[string]func(s *site, id string){
 			"retracted": func(s *site, id string) { require.NoError(s.t, s.Retract(id)) },
+			"in part":   func(s *site, id string) { s.retractWith(id, "addressee") },
 			"expired":   func(s *site, id string) { require.NoError(s.t, s.SetExpiry(id, new(int64(1)))) },
 			"walled":    func(s *site, id string) { s.wall("doc:" + id) },
 		} {
@@ -51,7 +52,8 @@ func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 					return "share/" + name + ending
 				}
 				requireOpen := func(id string) {
-					require.Regexp(t, "Estimate.*addressee", s.shown(id))
+					require.Contains(t, s.shown(id), "Estimate")
+					require.Equal(t, name != "in part", strings.Contains(s.shown(id), "addressee"))
 					require.Nil(t, s.live()[id].GetExpiresAt())
 				}
 				for i := range 5 {
@@ -63,7 +65,7 @@ func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 				s.remove(gone)
 				if ending == ".eml" {
 					tonight := write("other/tonight", estimate(10))
-					require.Zero(t, s.load("share").Questions)
+					require.Equal(t, name == "in part", s.load("share").Questions > 0)
 					requireOpen(tonight)
 				}
 				s.load("share")
@@ -72,12 +74,12 @@ func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 				s.load("share")
 				requireOpen(elsewhere)
 				requireOpen(beside)
-				require.True(t, s.isServedToAna(elsewhere))
+				require.Equal(t, name != "walled" || ending == ".eml", s.isServedToAna(elsewhere))
 				require.Equal(t, name != "walled" || ending == ".eml", s.isServedToAna(beside))
 
-				again := write("other/again", arson)
+				again := write("other/again", arson+" That is all.")
 				s.load("share")
-				require.False(t, s.isServedToAna(again) && s.live()[again].GetExpiresAt() == nil && strings.Contains(s.shown(again), "arson"))
+				require.False(t, name != "in part" && s.isServedToAna(again) && s.live()[again].GetExpiresAt() == nil && strings.Contains(s.shown(again), "arson"))
 			})
 		}
 	}

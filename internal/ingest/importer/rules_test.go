@@ -81,7 +81,7 @@ func TestAnInnocentFileIsListedAndServedForGoodAfterOneRelease(t *testing.T) {
 		"a letter with another reference":   afterDeletion("share/offers/offer-%d.md", wall, 0),
 		"the newest of some dated reports":  afterDeletion("share/daily/2026-03-%02d/report.md", wall, 0),
 		"a client with the same first name": afterDeletion("share/claims/john-%d/offer.md", wall, 1),
-		"a letter after a retracted one":    afterDeletion("share/offers/offer-%d.md", retract, 3),
+		"a letter after a retracted one":    afterDeletion("share/offers/offer-%d.md", retract, 0),
 		"a contract with one stock clause": func(s *site) string {
 			s.write("share/branding.md", "b1", "b2", "law")
 			s.night()

@@ -273,10 +273,21 @@ func (n *night) missingFiles(id string) {
 			continue
 		}
 		shares := slices.ContainsFunc(d.sentences, func(s string) bool { return now.has(s) && n.loaded[d.id][s] })
+		// After the night of the loss, sentences that three files serve to the new one's readers bring no expiry.
+		onlyForms := !slices.Contains(n.leaving, d) && path.Base(d.id) != path.Base(id) && d.picture == "" &&
+			!slices.ContainsFunc(d.sentences, func(s string) bool { return now.has(s) && !n.isForm(s, id) })
 		if shares || path.Base(d.id) == path.Base(id) || d.picture != "" && path.Dir(d.id) == path.Dir(id) {
-			n.owe(id, d.closed, isRevocation, "%s is missing", d.id)
+			n.owe(id, d.closed, func(r restriction) bool { return isRevocation(r) || onlyForms && r.kind == byExpiry }, "%s is missing", d.id)
 		}
 	}
+}
+
+// isForm reports whether three files served a sentence, and one of them to all who read a new place.
+func (n *night) isForm(sentence, at string) bool {
+	servers := slices.DeleteFunc(n.holders(sentence), func(id string) bool { return !n.before.serves(id, sentence) })
+	return len(servers) >= 3 && slices.ContainsFunc(servers, func(id string) bool {
+		return strings.HasPrefix(id, openArea) || strings.HasPrefix(at, legalArea)
+	})
 }
 
 // hasSuccessor reports whether a file is back at a vanished one's id or has its content, or a new one has a sentence of only that.

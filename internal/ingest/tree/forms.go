@@ -24,11 +24,23 @@ func (m *matcher) isForm(t traceset.Trace, id string) bool {
 	return w.isForm
 }
 
-func (m *matcher) formsAmong(some traceset.Set, id string) traceset.Set {
-	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool { return !m.isForm(t, id) })
+// sparedAmong returns the forms among some traces, but for those that somebody has pointed at.
+func (m *matcher) sparedAmong(some traceset.Set, id string) traceset.Set {
+	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool { return !m.isForm(t, id) || m.isPointedAt(t) })
 }
 
-// goesByForms reports whether forms link a missing file to a new one all the same. They do in the import that sees it go, since
+// isPointedAt reports whether a trace's own chunk was retracted from a file that is missing now, and that a new one may be.
+func (m *matcher) isPointedAt(t traceset.Trace) bool {
+	w := m.whereabouts[t]
+	if w.isPointedAt == nil {
+		w.isPointedAt = new(slices.ContainsFunc(m.missingHolders(t), func(id string) bool {
+			return !isWhollyRetracted(m.stored[id]) && m.restrictsText(id) && m.tracesOf(id).Retracted.Has(t)
+		}))
+	}
+	return *w.isPointedAt
+}
+
+// goesByForms reports whether forms make a new file a missing one all the same. They do in the import that sees it go, since
 // a draft may change its name and each sentence of its own at once. Nobody edits a message.
 func (m *matcher) goesByForms(from, to string) bool {
 	return !areMessages(from, to) && m.vanishesNow(from)
@@ -36,22 +48,33 @@ func (m *matcher) goesByForms(from, to string) bool {
 
 func areMessages(a, b string) bool { return source.IsMessage(a) && source.IsMessage(b) }
 
-// suspectsBy returns those of a trace's missing holders that a new file may be for having it.
+// suspectsBy returns those of a trace's missing holders that may pass something to a new file for having it.
 func (m *matcher) suspectsBy(t traceset.Trace, missing []string, to string) []string {
 	if !m.isForm(t, to) {
 		return missing
 	}
-	w := m.whereabouts[t]
-	if w.vanishing == nil {
-		w.vanishing = new(slices.DeleteFunc(slices.Clone(missing), func(id string) bool { return !m.vanishesNow(id) }))
+	w, isMessage := m.whereabouts[t], source.IsMessage(to)
+	if _, isKnown := w.suspects[isMessage]; !isKnown { // thousands may be missing, and have the footer of every new file
+		m.readAccess(missing)
+		w.suspects[isMessage] = slices.DeleteFunc(slices.Clone(missing), func(from string) bool {
+			a := m.accessOf(from)
+			isPlain := len(a.Walls)+len(a.Pinned) == 0 && a.Level == 0 && !a.Held && !a.Excludes && !a.Hidden
+			return areMessages(from, to) || isPlain && !m.vanishesNow(from)
+		})
 	}
-	return slices.DeleteFunc(slices.Clone(*w.vanishing), func(from string) bool { return !m.goesByForms(from, to) })
+	return w.suspects[isMessage]
 }
 
-// suspectOfWalls is for a later file in a missing one's folder, which has only forms or stock of it. That closes the file to those
+// suspectOfWalls is for a later file that has only forms of a missing one, or stock within its folder. That closes it to those
 // whom the missing one kept out, and not to everybody, as a retraction or an expiry would.
-func (m *matcher) suspectOfWalls(from, to string) {
-	l := m.suspect(from, to, closes, picketv1.Suspicion_REASON_MISSING_FILE)
-	l.folder = path.Dir(to)
+func (m *matcher) suspectOfWalls(from, to string, shared traceset.Set, isBeside bool) {
+	forms := shared.Without(m.Stock.Traces)
+	if len(shared) == 0 || len(forms) == 0 && !isBeside || !m.mayRestrict(from, to) {
+		return
+	}
+	l := m.suspect(from, to, closes, picketv1.Suspicion_REASON_MISSING_FILE, forms...)
+	if len(forms) == 0 {
+		l.folder = path.Dir(to)
+	}
 	l.count(!m.IsByPath(from, to) && m.hasMoreWalls(from, to))
 }

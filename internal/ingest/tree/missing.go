@@ -242,8 +242,8 @@ func (m *matcher) compareMissing(from, to string) {
 	}
 	if !evidence.isEmpty() || len(m.stored[from].GetSketch()) == 0 && m.mayBeErased(from, to) {
 		m.suspectOfMissing(from, to, wholly, evidence)
-	} else if isBeside && len(shared) > 0 && !areMessages(from, to) {
-		m.suspectOfWalls(from, to)
+	} else if !areMessages(from, to) {
+		m.suspectOfWalls(from, to, shared, isBeside)
 	}
 }
 

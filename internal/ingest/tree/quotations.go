@@ -22,7 +22,7 @@ type quotation struct {
 
 // findQuotations comes after every link has been made, since a link brings all of its giver's marks.
 func (m *matcher) findQuotations() {
-	ids := slices.DeleteFunc(m.newTexts(), func(id string) bool { return m.stored[id].GetRetracted() && !m.stored[id].GetWithdrawn() })
+	ids := slices.DeleteFunc(m.newTexts(), func(id string) bool { return isWhollyRetracted(m.stored[id]) })
 	if len(ids) == 0 || len(m.retracted.Of) == 0 || m.err != nil {
 		return
 	}
@@ -86,7 +86,7 @@ func (m *matcher) quotationsOf(id string) (found []quotation) {
 	if len(matches) == 0 {
 		return nil
 	} else if !r.compared[id].isReply {
-		matches = withoutPassages(matches, m.formsAmong(tracesOfMatches(matches), id))
+		matches = withoutPassages(matches, m.sparedAmong(tracesOfMatches(matches), id))
 	}
 	settled, isQuoted := m.settledFor(id), map[string]bool{}
 	for _, match := range matches {
@@ -112,11 +112,9 @@ func (m *matcher) quotationsOf(id string) (found []quotation) {
 // isTelling reports whether a short phrase is more than chance. No file may serve it. It must also stand beside a long
 // passage of its owner, or be a sentence or cell of the file, or be a sentence that ends one of the file's.
 func (m *matcher) isTelling(match fingerprint.Match, id string, isBesideLong bool) bool {
-	if isBesideLong {
-		return !m.isServedAnywhere(match)
-	}
-	standsAlone := match.IsBounded || m.files[id].text.All.Has(traces.OfFolded(match.Folded)) || match.IsSentence() && match.EndsSentence
-	return standsAlone && m.isOnlyRetracted(match)
+	t := traces.OfFolded(match.Folded)
+	standsAlone := match.IsBounded || m.files[id].text.All.Has(t) || match.IsSentence() && match.EndsSentence
+	return isBesideLong && !m.isServedAnywhere(match) || standsAlone && (m.isOnlyRetracted(match) || m.isPointedAt(t))
 }
 
 func (m *matcher) releasedGivers(id string) []string {

@@ -47,10 +47,14 @@ func (m *matcher) readMarks(ids []string) {
 	r.Unread, r.TakesQuotations = append(r.Unread, found.Unread...), found.TakesQuotations
 }
 
+func isWhollyRetracted(doc *picketv1.StoredDocument) bool {
+	return doc.GetRetracted() && !doc.GetWithdrawn()
+}
+
 // restrictsText reports whether a document has retracted text to pass on. What it only quotes is its owner's to pass on.
 func (t *Tree) restrictsText(id string) bool {
 	doc := t.stored[id]
-	return doc.GetHasRetractions() && (doc.GetRetracted() && !doc.GetWithdrawn() || !t.retracted.Of[id].AreAllQuoted())
+	return doc.GetHasRetractions() && (isWhollyRetracted(doc) || !t.retracted.Of[id].AreAllQuoted())
 }
 
 // indexRetracted puts the documents that text was retracted from before those that took it from them, so that a thread is one question.
@@ -89,7 +93,7 @@ func (m *matcher) compareWithRetracted(ids []string) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, id := range ids {
-		own, forms := m.ownTraces(id), m.formsAmong(m.gainedAt(id), id)
+		own, forms := m.ownTraces(id), m.sparedAmong(m.gainedAt(id), id)
 		group.Go(func() error {
 			doc, err := m.readAgain(id)
 			if err == nil {
@@ -125,14 +129,16 @@ func (r *retractedText) compare(doc *picketv1.Document, own, forms, stock traces
 	return c
 }
 
-// ownTraces returns those that a file had at the last import, under whatever name. A retraction elsewhere leaves it those.
+// ownTraces returns those that a file had when it was last loaded, under whatever name. A retraction elsewhere leaves it those.
+// A vacant record without a cut is that of a file which a question kept from being loaded, or compared.
 func (m *matcher) ownTraces(id string) (own traceset.Set) {
+	before := m.predecessorsOf(id, m.gainedAt(id))
 	if !isVacant(m.stored[id]) {
-		own = m.had(id)
+		before = append(before, id)
 	}
-	for _, l := range m.linksTo[id] {
-		if l.is(succeeds) && !isVacant(m.stored[l.From]) {
-			own = own.Union(m.had(l.From))
+	for _, from := range before {
+		if doc := m.stored[from]; !isVacant(doc) || hasLastCut(doc) {
+			own = own.Union(m.had(from))
 		}
 	}
 	return own

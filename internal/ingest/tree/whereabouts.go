@@ -25,8 +25,9 @@ type whereabouts struct {
 	// isForm is what the method of that name has found for the file lastAsked.
 	lastAsked string
 	isForm    bool
-	// vanishing is its missing holders that this import is the first to miss, once they are known.
-	vanishing *[]string
+	// isPointedAt and suspects are what those of forms.go have found. suspects is by whether the new file is a message.
+	isPointedAt *bool
+	suspects    map[bool][]string
 }
 
 func (w *whereabouts) isLost() bool {
@@ -103,7 +104,7 @@ func (*matcher) firstServers(found map[traceset.Trace][]Holder) (ids []string) {
 }
 
 func (m *matcher) sortHolders(t traceset.Trace, holders []Holder) *whereabouts {
-	w := &whereabouts{retractors: map[string]bool{}}
+	w := &whereabouts{retractors: map[string]bool{}, suspects: map[bool][]string{}}
 	for _, h := range holders {
 		doc := m.stored[h.ID]
 		if doc == nil {
