@@ -35,7 +35,7 @@ func TestAFooterThatLaterFilesHaveTooBringsThemNoWallUnasked(t *testing.T) {
 }
 
 // A restricted file with the firm's footer is deleted. Files that arrive later with that footer, which many others serve, are
-// neither retracted nor expired, and only a letter gets its wall. A message keeps its own words even if the retracted chunk had the footer.
+// neither retracted nor expired, and only a letter gets its wall. A retraction takes only the footer from them.
 func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 	for _, ending := range []string{".eml", ".txt"} {
 		for name, restrict := range map[string]func(s *site, id string){
@@ -46,14 +46,14 @@ func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 		} {
 			t.Run(name+ending, func(t *testing.T) {
 				t.Parallel()
-				s := openSite(t)
+				s, isRetracted := openSite(t), name == "retracted" || name == "in part"
 				write := func(name, text string) string {
 					s.mail("share/"+name+ending, "Claim", "", text+"\n\n"+mailFooter)
 					return "share/" + name + ending
 				}
 				requireOpen := func(id string) {
 					require.Contains(t, s.shown(id), "Estimate")
-					require.Equal(t, name != "in part", strings.Contains(s.shown(id), "addressee"))
+					require.Equal(t, !isRetracted, strings.Contains(s.shown(id), "addressee"))
 					require.Nil(t, s.live()[id].GetExpiresAt())
 				}
 				for i := range 5 {
@@ -65,7 +65,7 @@ func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 				s.remove(gone)
 				if ending == ".eml" {
 					tonight := write("other/tonight", estimate(10))
-					require.Equal(t, name == "in part", s.load("share").Questions > 0)
+					require.Equal(t, isRetracted, s.load("share").Questions > 0)
 					requireOpen(tonight)
 				}
 				s.load("share")
@@ -83,4 +83,25 @@ func TestAFooterDoesNotPassOnTheRestrictionsOfAMissingFile(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A letter from a form is retracted and deleted. Some nights later the next one is served with only its own paragraphs.
+func TestALaterLetterLacksTheFormOfARetractedOneUntilOneRelease(t *testing.T) {
+	s := openSite(t)
+	for i := 1; i <= 12; i++ {
+		s.offer(fmt.Sprintf("share/offers/offer-%d.md", i))
+	}
+	s.night()
+	require.NoError(t, s.Retract("share/offers/offer-5.md"))
+	s.remove("share/offers/offer-5.md")
+	for range 3 {
+		s.night()
+	}
+	const next = "share/offers/offer-13.md"
+	s.offer(next)
+	s.night()
+	require.NotContains(t, servedText(s.live()[next]), "form")
+	require.Contains(t, servedText(s.live()[next]), prose(next+"-sum"))
+	require.NotEmpty(t, s.giversOf("doc:"+next))
+	s.requireOnlyAsked(s.night, func(id string) bool { return s.isServedToAna(id) && strings.Count(servedText(s.live()[id]), "form") == 8 }, next)
 }

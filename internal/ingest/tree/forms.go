@@ -24,20 +24,20 @@ func (m *matcher) isForm(t traceset.Trace, id string) bool {
 	return w.isForm
 }
 
-// sparedAmong returns the forms among some traces, but for those that somebody has pointed at.
+// sparedAmong returns the forms among some traces, but for those of missing files.
 func (m *matcher) sparedAmong(some traceset.Set, id string) traceset.Set {
-	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool { return !m.isForm(t, id) || m.isPointedAt(t) })
+	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool { return !m.isForm(t, id) || m.isRetractedFromMissing(t) })
 }
 
-// isPointedAt reports whether a trace's own chunk was retracted from a file that is missing now, and that a new one may be.
-func (m *matcher) isPointedAt(t traceset.Trace) bool {
+// isRetractedFromMissing reports whether a trace was retracted from a file that is missing now. Any new one may be that file.
+func (m *matcher) isRetractedFromMissing(t traceset.Trace) bool {
 	w := m.whereabouts[t]
-	if w.isPointedAt == nil {
-		w.isPointedAt = new(slices.ContainsFunc(m.missingHolders(t), func(id string) bool {
-			return !isWhollyRetracted(m.stored[id]) && m.restrictsText(id) && m.tracesOf(id).Retracted.Has(t)
+	if w.isRetractedFromMissing == nil {
+		w.isRetractedFromMissing = new(slices.ContainsFunc(m.missingHolders(t), func(id string) bool {
+			return m.restrictsText(id) && m.tracesOf(id).Retracted.Has(t)
 		}))
 	}
-	return *w.isPointedAt
+	return *w.isRetractedFromMissing
 }
 
 // goesByForms reports whether forms make a new file a missing one all the same. They do in the import that sees it go, since

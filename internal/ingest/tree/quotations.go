@@ -114,7 +114,7 @@ func (m *matcher) quotationsOf(id string) (found []quotation) {
 func (m *matcher) isTelling(match fingerprint.Match, id string, isBesideLong bool) bool {
 	t := traces.OfFolded(match.Folded)
 	standsAlone := match.IsBounded || m.files[id].text.All.Has(t) || match.IsSentence() && match.EndsSentence
-	return isBesideLong && !m.isServedAnywhere(match) || standsAlone && (m.isOnlyRetracted(match) || m.isPointedAt(t))
+	return isBesideLong && !m.isServedAnywhere(match) || standsAlone && (m.isOnlyRetracted(match) || m.isRetractedFromMissing(t))
 }
 
 func (m *matcher) releasedGivers(id string) []string {

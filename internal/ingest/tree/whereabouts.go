@@ -25,9 +25,9 @@ type whereabouts struct {
 	// isForm is what the method of that name has found for the file lastAsked.
 	lastAsked string
 	isForm    bool
-	// isPointedAt and suspects are what those of forms.go have found. suspects is by whether the new file is a message.
-	isPointedAt *bool
-	suspects    map[bool][]string
+	// isRetractedFromMissing and suspects are what those of forms.go have found. suspects is by whether the new file is a message.
+	isRetractedFromMissing *bool
+	suspects               map[bool][]string
 }
 
 func (w *whereabouts) isLost() bool {
