@@ -103,5 +103,7 @@ func TestALaterLetterLacksTheFormOfARetractedOneUntilOneRelease(t *testing.T) {
 	require.NotContains(t, servedText(s.live()[next]), "form")
 	require.Contains(t, s.shown(next), prose(next+"-sum"))
 	require.NotEmpty(t, s.giversOf("doc:"+next))
-	s.requireOnlyAsked(s.night, func(id string) bool { return s.isServedToAna(id) && strings.Count(servedText(s.live()[id]), "form") == 8 }, next)
+	s.requireOnlyAsked(s.night, func(id string) bool {
+		return s.isServedToAna(id) && strings.Count(servedText(s.live()[id]), "form") == 8
+	}, next)
 }

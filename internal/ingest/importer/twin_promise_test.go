@@ -273,13 +273,17 @@ func (n *night) missingFiles(id string) {
 			continue
 		}
 		shares := slices.ContainsFunc(d.sentences, func(s string) bool { return now.has(s) && n.loaded[d.id][s] })
-		// After the night of the loss, sentences that three files serve to the new one's readers bring no expiry.
-		onlyForms := !slices.Contains(n.leaving, d) && path.Base(d.id) != path.Base(id) && d.picture == "" &&
-			!slices.ContainsFunc(d.sentences, func(s string) bool { return now.has(s) && !n.isForm(s, id) })
 		if shares || path.Base(d.id) == path.Base(id) || d.picture != "" && path.Dir(d.id) == path.Dir(id) {
-			n.owe(id, d.closed, func(r restriction) bool { return isRevocation(r) || onlyForms && r.kind == byExpiry }, "%s is missing", d.id)
+			n.owe(id, d.closed, n.staysBehind(d, id), "%s is missing", d.id)
 		}
 	}
+}
+
+// staysBehind tells what a missing file doesn't pass to a new one. After the night of the loss, forms alone bring no expiry.
+func (n *night) staysBehind(d *departure, id string) func(restriction) bool {
+	onlyForms := !slices.Contains(n.leaving, d) && path.Base(d.id) != path.Base(id) && d.picture == "" &&
+		!slices.ContainsFunc(d.sentences, func(s string) bool { return n.disk[id].has(s) && !n.isForm(s, id) })
+	return func(r restriction) bool { return isRevocation(r) || onlyForms && r.kind == byExpiry }
 }
 
 // isForm reports whether three files served a sentence, and one of them to all who read a new place.
