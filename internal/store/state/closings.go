@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"sort"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -57,9 +56,8 @@ const (
 	// keptClosings is how many revisions' closings are remembered, at least.
 	keptClosings = 100_000
 	// maxClosingsRead bounds the bytes of closings that one command is checked against.
-	maxClosingsRead   = 16 << 20
-	maxRecentClosings = 4096
-	hashSize          = 8
+	maxClosingsRead = 16 << 20
+	hashSize        = 8
 )
 
 func closingsKey(revision uint64) []byte {
@@ -201,6 +199,9 @@ func (g *guard) findLate(s *State) error {
 	if g.protocol < 4 {
 		unread /= 2 // no closing had a value
 	}
+	if s.recent.findLate(g, oldest, unread) {
+		return nil
+	}
 	err := s.closingsAfter(oldest, func(c closingRecord) bool {
 		if _, isOwn := slices.BinarySearch(g.own, c.revision); isOwn {
 			return true
@@ -228,34 +229,13 @@ func (g *guard) noteLate(hash uint64) {
 	g.late, g.final = append(g.late, g.opened[hash]), g.final || g.bases[hash] != nil
 }
 
-// recentClosings repeats in memory every closing after a revision. Nearly every basis is within it.
-type recentClosings struct {
-	after    uint64
-	closings []closingRecord
-	bytes    int
-}
-
-type closingRecord struct {
-	revision uint64
-	hashes   []byte
-}
-
-func (r *recentClosings) add(c closingRecord) {
-	r.closings, r.bytes = append(r.closings, c), r.bytes+len(c.hashes)
-	for len(r.closings) > maxRecentClosings || r.bytes > maxClosingsRead {
-		oldest := r.closings[0]
-		r.closings[0] = closingRecord{}
-		r.closings, r.after, r.bytes = r.closings[1:], oldest.revision, r.bytes-len(oldest.hashes)
-	}
-}
-
 // closingsAfter visits each later revision's closings, in order, until visit returns false.
 func (s *State) closingsAfter(revision uint64, visit func(closingRecord) bool) error {
 	if revision >= s.recent.after {
-		closings := s.recent.closings
-		i := sort.Search(len(closings), func(i int) bool { return closings[i].revision > revision })
-		for i < len(closings) && visit(closings[i]) {
-			i++
+		for _, c := range s.recent.since(revision) {
+			if !visit(c) {
+				break
+			}
 		}
 		return nil
 	}
@@ -264,7 +244,7 @@ func (s *State) closingsAfter(revision uint64, visit func(closingRecord) bool) e
 	if err != nil {
 		return err
 	}
-	for iter.First(); iter.Valid() && visit(closingRecord{binary.BigEndian.Uint64(iter.Key()[1:]), iter.Value()}); {
+	for iter.First(); iter.Valid() && visit(closingRecord{revision: binary.BigEndian.Uint64(iter.Key()[1:]), hashes: iter.Value()}); {
 		iter.Next()
 	}
 	return iter.Close()
