@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/emersion/go-message"
-	_ "github.com/emersion/go-message/charset" // so that it reads more than UTF-8
 	"github.com/emersion/go-message/mail"
 	"github.com/emersion/go-message/textproto"
 )
@@ -21,111 +20,136 @@ import (
 // extensions names the attachments that come without a name.
 var extensions = map[string]string{
 	"application/pdf": ".pdf", "text/plain": ".txt", "text/html": ".html", "image/tiff": ".tiff", "image/jpeg": ".jpg", "image/png": ".png",
+	officeType + "wordprocessingml.document": ".docx", officeType + "spreadsheetml.sheet": ".xlsx", officeType + "presentationml.presentation": ".pptx",
 }
+
+const officeType = "application/vnd.openxmlformats-officedocument."
 
 // EML reads a message in the form in which it is sent. Of a text that comes in several forms it reads the one that programs show,
 // which is the HTML. So the plain form gives away nothing that the HTML hides.
-func EML(data []byte) (*Message, error) {
-	data = bytes.TrimLeft(bytes.TrimPrefix(data, []byte("\ufeff")), "\r\n")
-	if !binaryPart.Match(data) { // to the library, a header that ends in a bare carriage return goes on, through any Bcc
-		data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	}
-	if bytes.HasPrefix(data, []byte("From ")) { // a mailbox's line between messages
-		_, data, _ = bytes.Cut(data, []byte("\n"))
-	}
-	return new(partBudget).readEML(bytes.NewReader(data), 0)
+func (r *Reading) EML(data []byte) (*Message, error) {
+	return (&partBudget{Reading: r}).readEML(data, 0)
 }
 
 // binaryPart matches a message in which a line's end may be a byte of a file.
 var binaryPart = regexp.MustCompile(`ncoding:[ \t]*(?i:binary)`)
 
+// withPlainLines ends every line with a line feed. To the library, a header that ends in a bare carriage return goes on, through
+// any Bcc. Where the bytes of a file may follow, only the headers are mended.
+func withPlainLines(data []byte) []byte {
+	if bytes.IndexByte(data, '\r') < 0 {
+		return data
+	}
+	end := len(data)
+	if binaryPart.Match(data) {
+		if blank := blankLine.FindIndex(data); blank != nil {
+			end = blank[1]
+		}
+	}
+	lines := bytes.ReplaceAll(bytes.ReplaceAll(data[:end], []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	return append(lines, data[end:]...)
+}
+
+var blankLine = regexp.MustCompile(`\n\r?\n|\r\r`)
+
 // errHeaders quotes nothing, unlike the library's error.
 var errHeaders = errors.New("it is no e-mail, or its headers are damaged")
 
-func (b *partBudget) readEML(r io.Reader, depth int) (*Message, error) {
-	rest := bufio.NewReader(r)
+// readEML is for a file, and for a message that is attached to another.
+func (b *partBudget) readEML(data []byte, depth int) (*Message, error) {
+	data = bytes.TrimLeft(bytes.TrimPrefix(data, []byte("\ufeff")), "\r\n")
+	hasBareReturn := bytes.Count(data, []byte("\r")) > bytes.Count(data, []byte("\r\n"))
+	if !hasBareReturn || depth == 0 && !binaryPart.Match(data) || b.mends() {
+		data = withPlainLines(data)
+	}
+	if bytes.HasPrefix(data, []byte("From ")) { // a mailbox's line between messages
+		_, data, _ = bytes.Cut(data, []byte("\n"))
+	}
+	rest := bufio.NewReader(bytes.NewReader(data))
 	fields, err := textproto.ReadHeader(rest)
 	if err != nil || !slices.ContainsFunc([]string{"From", "To", "Subject", "Date", "Mime-Version"}, fields.Has) {
 		return nil, errHeaders
 	}
-	top, err := entityOf(fields, rest)
-	header := mail.Header{Header: top.Header}
-	subject, _ := header.Subject() // one that can't be decoded comes as it is written
-	m := &Message{Subject: headerText(subject), From: strings.Join(mailboxes(header, "From"), ", ")}
-	m.To = append(mailboxes(header, "To"), mailboxes(header, "Cc")...)
-	m.Sent, _ = header.Date() // zero if it is malformed
-	return m, b.readPart(m, top, err, depth)
+	top := entityOf(fields, rest)
+	m := b.readHeader(mail.Header{Header: top.Header})
+	if kind, _ := typeOf(top); isSealed(kind) {
+		return nil, errEncrypted
+	}
+	return m, b.readPart(m, top, depth)
 }
 
 // bareParameter matches one whose value has no quotes.
 var bareParameter = regexp.MustCompile(`(?i)(;\s*(?:boundary|name|filename|charset)=)([^";]*[^";\s])`)
 
 // entityOf adds the quotes that many programs leave out, around a name with spaces or a boundary with an equals sign.
-// Its error says that the encoding or the character set is unknown.
-func entityOf(fields textproto.Header, body io.Reader) (*message.Entity, error) {
+// It leaves the body as it is encoded.
+func entityOf(fields textproto.Header, body io.Reader) *message.Entity {
 	for _, name := range []string{"Content-Type", "Content-Disposition"} {
 		if _, _, err := mime.ParseMediaType(fields.Get(name)); err != nil && fields.Has(name) {
 			fields.Set(name, bareParameter.ReplaceAllString(fields.Get(name), `$1"$2"`))
 		}
 	}
-	return message.New(message.Header{Header: fields}, body)
+	return &message.Entity{Header: message.Header{Header: fields}, Body: body}
 }
 
-func mailboxes(header mail.Header, field string) (all []string) {
-	list, err := header.AddressList(field)
-	if text, _ := header.Text(field); err != nil && headerText(text) != "" {
-		return []string{headerText(text)}
-	}
-	for _, a := range list {
-		all = append(all, mailbox(a.Name, a.Address))
-	}
-	return all
+func typeOf(part *message.Entity) (kind string, parameters map[string]string) {
+	kind, parameters, _ = part.Header.ContentType()
+	kind, _, _ = strings.Cut(strings.ToLower(kind), ";") // a malformed one comes whole
+	return kind, parameters
 }
 
-// readPart takes the error with which the part came, which says that its encoding or character set is unknown.
-func (b *partBudget) readPart(m *Message, part *message.Entity, undecoded error, depth int) error {
+func isSealed(kind string) bool {
+	return kind == "multipart/encrypted" || strings.HasSuffix(kind, "pkcs7-mime")
+}
+
+func (b *partBudget) readPart(m *Message, part *message.Entity, depth int) error {
 	if err := b.take(depth); err != nil {
 		return err
 	}
-	kind, parameters, _ := part.Header.ContentType()
-	kind, _, _ = strings.Cut(strings.ToLower(kind), ";") // a malformed one comes whole
-	name, _ := (&mail.AttachmentHeader{Header: part.Header}).Filename()
+	kind, parameters := typeOf(part)
+	name := fileName(part.Header)
+	a := Attachment{Name: cmp.Or(headerText(name), "attachment"+extensions[kind])}
 	switch {
-	case kind == "multipart/encrypted", strings.HasSuffix(kind, "pkcs7-mime"):
-		return errEncrypted
+	case isSealed(kind):
+		a.Err = errors.New("it is encrypted, or sealed in its signature")
 	case strings.HasPrefix(kind, "multipart/"):
 		return b.readParts(m, part, kind, depth)
 	case strings.HasSuffix(kind, "-signature"), strings.HasPrefix(kind, "image/") && !isAttached(part) && part.Header.Has("Content-Id"):
 		return nil // a logo, mostly
 	case kind == "message/rfc822", kind == "message/global", strings.HasSuffix(strings.ToLower(name), ".eml"):
-		attached, err := b.readEML(part.Body, depth+1)
-		if errors.Is(err, errNestedTooDeep) || errors.Is(err, errTooManyParts) {
-			return err
+		d := b.decode(part, false, "")
+		if a.Name, a.Err = cmp.Or(headerText(name), "message.eml"), d.err; d.err == nil {
+			a.Message, a.Err = b.readEML(d.data, depth+1)
 		}
-		m.Attachments = append(m.Attachments, Attachment{Name: cmp.Or(headerText(name), "message.eml"), Message: attached, Err: err})
-		return nil
+		if errors.Is(a.Err, errNestedTooDeep) || errors.Is(a.Err, errTooManyParts) {
+			return a.Err
+		}
+	default:
+		d := b.decode(part, strings.HasPrefix(kind, "text/"), parameters["charset"])
+		if !isAttached(part) && name == "" && (kind == "text/html" || kind == "text/plain") {
+			return b.readBody(m, d, kind, parameters)
+		}
+		a.Data, a.Err = d.data, d.err
 	}
-	data, err := io.ReadAll(part.Body)
-	if err != nil {
-		data, err = nil, fmt.Errorf("it is damaged or cut short: %w", err)
-	}
-	switch isBody := !isAttached(part) && name == ""; {
-	case isBody && err != nil:
-		return err
-	case isBody && undecoded != nil && (message.IsUnknownEncoding(undecoded) || bytes.ContainsFunc(data, isNotASCII)):
-		return b.addBody(m, Text{}, fmt.Errorf("%w: %w", ErrUnclear, undecoded))
-	case isBody && kind == "text/html":
-		text, err := htmlBody(data)
-		return b.addBody(m, text, err)
-	case isBody && kind == "text/plain":
-		text, err := plainBody(string(data), strings.EqualFold(parameters["format"], "flowed"), strings.EqualFold(parameters["delsp"], "yes"))
-		return b.addBody(m, text, err)
-	}
-	if message.IsUnknownEncoding(undecoded) {
-		err = undecoded
-	}
-	m.Attachments = append(m.Attachments, Attachment{Name: cmp.Or(headerText(name), "attachment"+extensions[kind]), Data: data, Err: err})
+	m.Attachments = append(m.Attachments, a)
 	return nil
+}
+
+func (b *partBudget) readBody(m *Message, d decoded, kind string, parameters map[string]string) error {
+	if d.hasFooter {
+		m.Body.Doubts = append(m.Body.Doubts, "some lines after the end of its encoded text are left out")
+	}
+	switch {
+	case errors.Is(d.err, errUnknownEncoding), d.unknownCharset != nil && bytes.ContainsFunc(d.data, isNotASCII):
+		return b.addBody(m, Text{}, fmt.Errorf("%w: %w", ErrUnclear, cmp.Or(d.err, d.unknownCharset)))
+	case d.err != nil:
+		return d.err
+	case kind == "text/html":
+		text, err := htmlBody(d.data)
+		return b.addBody(m, text, err)
+	}
+	text, err := plainBody(string(d.data), strings.EqualFold(parameters["format"], "flowed"), strings.EqualFold(parameters["delsp"], "yes"))
+	return b.addBody(m, text, err)
 }
 
 func isAttached(part *message.Entity) bool {
@@ -147,11 +171,11 @@ func (b *partBudget) readParts(m *Message, parent *message.Entity, whole string,
 		} else if err != nil {
 			return errors.New("it is damaged or cut short")
 		}
-		part, err := entityOf(raw.Header, raw)
+		part := entityOf(raw.Header, raw)
 		id, start := strings.Trim(part.Header.Get("Content-Id"), "<> "), strings.Trim(parameters["start"], "<> ")
 		isResource := whole == "multipart/related" && id != "" && id != start && (start != "" || !isFirst)
 		if whole != "multipart/alternative" && !isResource {
-			if err := b.readPart(m, part, err, depth+1); err != nil {
+			if err := b.readPart(m, part, depth+1); err != nil {
 				return err
 			}
 			continue
@@ -164,7 +188,7 @@ func (b *partBudget) readParts(m *Message, parent *message.Entity, whole string,
 		}
 		var form Message
 		text := b.text
-		if err := b.readPart(&form, part, err, depth+1); err != nil {
+		if err := b.readPart(&form, part, depth+1); err != nil {
 			return err
 		}
 		b.text, m.Attachments = text, append(m.Attachments, form.Attachments...)

@@ -3,6 +3,7 @@ package extract
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -40,7 +41,10 @@ type Attachment struct {
 }
 
 // A partBudget is shared by a message and those that are attached to it.
-type partBudget struct{ parts, text int }
+type partBudget struct {
+	*Reading
+	parts, text int
+}
 
 func (b *partBudget) take(depth int) error {
 	if b.parts++; b.parts > mostParts {
@@ -70,14 +74,24 @@ func (b *partBudget) addBody(m *Message, text Text, err error) error {
 
 func htmlBody(page []byte) (Text, error) { return HTML(page, func(string) []byte { return nil }) }
 
+// A line may begin with "greater than", unless its message quotes words with no space after the mark.
+var (
+	comparison = regexp.MustCompile(`^>(?:= ?)?[-+]?(?:\p{Sc} ?)?\.?\d`)
+	tightQuote = regexp.MustCompile(`(?m)^>+\pL`)
+)
+
 // plainBody drops the marks of quotation, so that a quoted sentence is the sentence that it quotes. In flowed text (RFC 3676),
 // a line that ends in a space goes on in the next, and that space may be no part of the text.
 func plainBody(text string, isFlowed, dropsSpace bool) (Text, error) {
 	b, first, lastDepth := &builder{}, 0, 0
+	mayCompare := !isFlowed && !tightQuote.MatchString(text)
 	for line := range strings.Lines(text) {
 		line = strings.TrimRight(line, "\r\n")
 		depth := 0
 		for rest, isQuoted := strings.CutPrefix(line, ">"); isQuoted; rest, isQuoted = strings.CutPrefix(line, ">") {
+			if mayCompare && comparison.MatchString(line) {
+				break
+			}
 			line, depth = strings.TrimPrefix(rest, " "), depth+1
 		}
 		if depth != lastDepth { // so that a quotation which is held back takes nothing of the reply with it

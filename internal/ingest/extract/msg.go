@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/richardlehane/mscfb"
-	"golang.org/x/net/html/charset"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
@@ -28,7 +29,8 @@ const (
 	propPlain, propRTF, propHTML                         = 0x1000, 0x1009, 0x1013
 	propData, propShortName, propLongName                = 0x3701, 0x3704, 0x3707
 	propAttachmentFlags, propAttachmentHidden            = 0x3714, 0x7ffe
-	propBodyCodePage, propCodePage                       = 0x3fde, 0x3ffd
+	propMIMEType                                         = 0x370e
+	propBodyCodePage, propCodePage, propLocale           = 0x3fde, 0x3ffd, 0x3ff1
 )
 
 // These are their types.
@@ -51,7 +53,7 @@ func newStorage() *storage {
 }
 
 // MSG reads a message that Outlook has saved.
-func MSG(data []byte) (*Message, error) {
+func (r *Reading) MSG(data []byte) (*Message, error) {
 	top, err := readStorages(data)
 	if err != nil {
 		return nil, fmt.Errorf("it is no Outlook message, or is damaged: %w", err)
@@ -59,7 +61,7 @@ func MSG(data []byte) (*Message, error) {
 	if top.streams["__properties_version1.0"] == nil {
 		return nil, errors.New("it is no Outlook message")
 	}
-	return new(partBudget).readMSG(top, topHeader, 0)
+	return (&partBudget{Reading: r}).readMSG(top, topHeader, 0)
 }
 
 func readStorages(data []byte) (*storage, error) {
@@ -138,24 +140,11 @@ func (s *storage) mailbox(name, smtp, other uint16) string {
 	return mailbox(s.text(name), address)
 }
 
-// codePages has the labels of those that aren't called windows-N.
-var codePages = map[uint32]string{
-	932: "shift_jis", 936: "gbk", 949: "euc-kr", 950: "big5", 20127: "us-ascii", 20866: "koi8-r", 21866: "koi8-u",
-	50220: "iso-2022-jp", 51932: "euc-jp", 51949: "euc-kr", 54936: "gb18030", 65001: "utf-8",
-}
-
-// encodingOf returns nil for a code page that is unknown.
-func encodingOf(page uint32) encoding.Encoding {
-	label := cmp.Or(codePages[page], fmt.Sprint("windows-", page))
-	if page > 28590 && page <= 28605 {
-		label = fmt.Sprint("iso-8859-", page-28590)
-	}
-	found, _ := charset.Lookup(label)
-	return found
-}
-
 func (b *partBudget) readMSG(s *storage, header, depth int) (*Message, error) {
-	s.open(header, nil)
+	isForeign := func(text []byte) bool { return bytes.ContainsFunc(text, isNotASCII) }
+	if s.open(header, nil); encodingOf(s.number(propCodePage)) == nil && s.hasStrings(isForeign) && b.mends() {
+		s.codePage = s.likelyCodePage()
+	}
 	m := &Message{
 		Subject: headerText(s.text(propSubject)),
 		From:    cmp.Or(s.mailbox(propAuthorName, propAuthorSMTP, propAuthorAddress), s.mailbox(propSenderName, propSenderSMTP, propSenderAddress)),
@@ -173,8 +162,7 @@ func (b *partBudget) readMSG(s *storage, header, depth int) (*Message, error) {
 	attachments := s.below("__attach_version1.0_")
 	switch class := strings.ToLower(s.text(propClass)); {
 	case strings.HasSuffix(class, ".multipartsigned") && len(attachments) == 1: // the message is in there, as it was sent
-		signed, err := b.readEML(io.MultiReader(
-			strings.NewReader("MIME-Version: 1.0\r\n"), bytes.NewReader(attachments[0].streams[streamName(propData, typeBytes)])), depth+1)
+		signed, err := b.readEML(append([]byte("MIME-Version: 1.0\r\n"), attachments[0].streams[streamName(propData, typeBytes)]...), depth+1)
 		if err != nil {
 			return nil, err
 		}
@@ -197,11 +185,14 @@ func (b *partBudget) readMSG(s *storage, header, depth int) (*Message, error) {
 
 func (b *partBudget) addAttachment(m *Message, s *storage, depth int) error {
 	const shownInBody = 4
-	if err := b.take(depth); err != nil || uint8(s.number(propAttachmentHidden)) != 0 || s.number(propAttachmentFlags)&shownInBody != 0 {
+	if err := b.take(depth); err != nil || uint8(s.number(propAttachmentHidden)) != 0 {
 		return err
 	}
 	a := Attachment{Name: headerText(cmp.Or(s.text(propLongName), s.text(propShortName), s.text(propName), "attachment"))}
 	a.Data = s.streams[streamName(propData, typeBytes)]
+	if s.number(propAttachmentFlags)&shownInBody != 0 && isPicture(a, s.text(propMIMEType)) {
+		return nil
+	}
 	switch inner := s.storages[streamName(propData, typeObject)]; {
 	case inner != nil && inner.streams["__properties_version1.0"] != nil:
 		a.Message, a.Err = b.readMSG(inner, attachedHeader, depth)
@@ -213,6 +204,12 @@ func (b *partBudget) addAttachment(m *Message, s *storage, depth int) error {
 	}
 	m.Attachments = append(m.Attachments, a)
 	return nil
+}
+
+var pictureName = regexp.MustCompile(`(?i)\.(?:png|jpe?g|gif|bmp|tiff?|webp|svg|ico|heic|[ew]m[fz])$`)
+
+func isPicture(a Attachment, kind string) bool {
+	return strings.HasPrefix(strings.ToLower(kind), "image/") || pictureName.MatchString(a.Name) || strings.HasPrefix(http.DetectContentType(a.Data), "image/")
 }
 
 // body reads the form that Outlook shows. The plain form is made from that one, and may have what it hides.

@@ -9,7 +9,7 @@ import (
 
 // Slides reads a PPTX file. A paragraph's Section is its slide's number, which counts hidden slides too, as PowerPoint does.
 // It leaves out hidden slides and shapes, shapes beside the slide, struck text, notes, comments, and what masters add.
-func Slides(data []byte) (Text, error) {
+func (r *Reading) Slides(data []byte) (Text, error) {
 	f, err := openOffice(data, "PPTX")
 	if err != nil {
 		return Text{}, err
@@ -19,51 +19,59 @@ func Slides(data []byte) (Text, error) {
 	if f.err == nil && presentation.name() != "presentation" {
 		f.err = errors.New("it is no presentation")
 	}
-	r, isRead := &slideReader{slideSize: presentation.child("sldSz")}, map[string]bool{}
+	reader, isRead := &slideReader{reading: r, presentation: presentation}, map[string]bool{}
+	templates := map[string]*element{}
 	for i, listed := range presentation.child("sldIdLst").children() {
 		name := parts[listed.relationID()].part
 		if name == "" || isRead[name] {
 			return Text{}, cmp.Or(f.err, errors.New("its list of slides is damaged"))
 		}
 		isRead[name] = true
-		slide, first := f.part(name), len(r.Paragraphs)
-		if f.err != nil || r.size > maxText {
+		slide, first := f.part(name), len(reader.Paragraphs)
+		if f.err != nil || reader.size > maxText {
 			break
 		}
 		if !isFalse(slide.attribute("show")) {
-			r.readShapes(slide.child("cSld", "spTree"), true)
-			r.endSection(first, strconv.Itoa(i+1))
+			reader.layout, reader.master = f.templatesOf(name, templates)
+			reader.readShapes(slide.child("cSld", "spTree"), nil)
+			reader.endSection(first, strconv.Itoa(i+1))
 		}
 	}
 	if f.err != nil {
 		return Text{}, f.err
 	}
-	return r.finish()
+	return reader.finish()
 }
 
 type slideReader struct {
 	builder
-	slideSize *element
+	reading *Reading
+	// layout and master are those of the slide that is being read.
+	presentation, layout, master *element
 }
 
-// readShapes takes a slide's tree or a group. Only the shapes at the top have the slide's coordinates.
-func (r *slideReader) readShapes(group *element, isTop bool) {
+// readShapes takes a slide's tree or a group, and the places of the groups around that, the innermost first.
+func (r *slideReader) readShapes(group *element, around []*element) {
 	for _, shape := range group.children() {
 		if shape.name() == "AlternateContent" {
-			r.readShapes(shape.child("Choice"), isTop)
+			r.readShapes(shape.child("Choice"), around)
 			continue
 		}
-		if len(shape.Children) == 0 || isTrue(shape.Children[0].child("cNvPr").attribute("hidden")) || isTop && r.liesBeside(shape) {
+		if len(shape.Children) == 0 || isTrue(shape.Children[0].child("cNvPr").attribute("hidden")) {
+			continue
+		}
+		models := r.modelsOf(shape)
+		if r.liesBeside(models, around) {
 			continue
 		}
 		switch shape.name() {
 		case "grpSp":
-			r.readShapes(shape, false)
+			r.readShapes(shape, append([]*element{placeOf(shape)}, around...))
 		case "sp":
-			role := shape.child("nvSpPr", "nvPr", "ph").attribute("type")
+			role := placeholderOf(shape).attribute("type")
 			if !slices.Contains([]string{"sldNum", "dt", "ftr", "hdr"}, role) {
-				r.heading = role == "title" || role == "ctrTitle"
-				r.readBody(shape.child("txBody"))
+				r.heading = isTitle(role)
+				r.readBody(shape.child("txBody"), r.stylesOf(models))
 				r.heading = false
 			}
 		case "pic":
@@ -78,27 +86,17 @@ func (r *slideReader) readShapes(group *element, isTop bool) {
 	}
 }
 
-// liesBeside reports whether a shape's own place is wholly off the slide, where a show doesn't have it.
-func (r *slideReader) liesBeside(shape *element) bool {
-	place := cmp.Or(shape.child("spPr", "xfrm"), shape.child("grpSpPr", "xfrm"), shape.child("xfrm"))
-	isOff := func(offset, extent string) bool {
-		start, noStart := strconv.Atoi(place.child("off").attribute(offset))
-		length, noLength := strconv.Atoi(place.child("ext").attribute(extent))
-		limit, noLimit := strconv.Atoi(r.slideSize.attribute(extent))
-		return errors.Join(noStart, noLength, noLimit) == nil && (start >= limit || start < 0 && start+length <= 0)
-	}
-	return isOff("x", "cx") || isOff("y", "cy")
-}
-
-func (r *slideReader) readBody(body *element) {
+// readBody takes the lists of styles that its runs inherit from, the nearest first.
+func (r *slideReader) readBody(body *element, styles []*element) {
 	for _, p := range body.children() {
 		if p.name() != "p" {
 			continue
 		}
+		inherited := inheritedBy(p, styles)
 		for _, run := range p.Children {
 			switch run.name() {
 			case "r", "fld":
-				r.readRun(run)
+				r.readRun(run, inherited)
 			case "br":
 				r.write("\n")
 			case "m", "AlternateContent":
@@ -109,14 +107,17 @@ func (r *slideReader) readBody(body *element) {
 	}
 }
 
-func (r *slideReader) readRun(run *element) {
-	text, properties := run.child("t"), run.child("rPr")
-	switch strike := properties.attribute("strike"); {
-	case text == nil, strike != "" && strike != "noStrike":
-	case properties.child("noFill") != nil, properties.child("solidFill").find("alpha").number(1) == 0:
-		r.writeIf(maybe, text.Text)
-	default:
-		r.write(text.Text)
+func (r *slideReader) readRun(run *element, inherited runStyle) {
+	if run.child("t") == nil {
+		return
+	}
+	own, style := runStyle{run.child("rPr")}, append(runStyle{run.child("rPr")}, inherited...)
+	shown, text := own.isShown(), r.reading.either(run.child("t").Text, style.worded(run.child("t").Text, r.lastLetter()))
+	if style.isShown() != shown && r.reading.mends() {
+		shown = style.isShown()
+	}
+	if shown != no {
+		r.writeIf(shown, text)
 	}
 }
 
@@ -129,7 +130,7 @@ func (r *slideReader) readTable(table *element) {
 			case isTrue(c.attribute("hMerge")) || isTrue(c.attribute("vMerge")): // its neighbour covers it
 				cells = append(cells, cell{})
 			default:
-				cells = append(cells, r.captureCell(func() { r.readBody(c.child("txBody")) }))
+				cells = append(cells, r.captureCell(func() { r.readBody(c.child("txBody"), []*element{c.child("txBody", "lstStyle")}) }))
 			}
 		}
 		r.addRow(cells, false)

@@ -14,28 +14,26 @@ import (
 
 // Workbook reads an XLSX file: each row as a line, with its values as they are shown. A paragraph's Section is its sheet's name.
 // It leaves out hidden sheets, rows and columns, cells that are struck out or merged into another, comments and formulas.
-func Workbook(data []byte) (Text, error) {
+func (r *Reading) Workbook(data []byte) (Text, error) {
 	f, err := openOffice(data, "XLSX")
 	if err != nil {
 		return Text{}, err
 	}
 	main := cmp.Or(f.related("")["officeDocument"], "xl/workbook.xml")
-	sheets, parts := f.part(main).child("sheets"), f.relations(main)
+	book, parts := f.part(main), f.relations(main)
+	sheets := book.child("sheets")
 	if f.err == nil && sheets == nil {
 		f.err = errors.New("it is no workbook")
 	}
-	isNamed := map[string]bool{}
-	for _, sheet := range sheets.children() { // the library finds a sheet by its name, and might find a hidden one
-		name := strings.ToLower(sheet.attribute("name"))
-		if isNamed[name] {
-			return Text{}, errors.New("the workbook is damaged: two sheets have one name")
-		}
-		isNamed[name] = true
+	if f.err == nil {
+		f.err = checkSheetNames(sheets)
 	}
 	if f.err == nil {
 		f.err = checkTrees(f)
 	}
-	marks := readCellMarks(f, f.related(main))
+	marks := r.readCellMarks(f, f.related(main))
+	marks.numbers.is1904 = isTrue(book.child("workbookPr").attribute("date1904"))
+	data, aliases := f.withPlainSheetNames(data, main, sheets)
 	if f.err != nil {
 		return Text{}, f.err
 	}
@@ -61,7 +59,7 @@ func Workbook(data []byte) (Text, error) {
 		if err != nil {
 			return Text{}, err
 		}
-		rows, err := b.shownRows(values, name, layout)
+		rows, err := b.shownRows(values, cmp.Or(aliases[name], name), name, layout)
 		if err != nil {
 			return Text{}, fmt.Errorf("its part %s is damaged: %w", part.part, err)
 		}
@@ -87,8 +85,8 @@ type sheetCell struct {
 	text   string
 }
 
-func (b *builder) shownRows(values *excelize.File, sheet string, layout *sheetLayout) (shown [][]sheetCell, _ error) {
-	rows, err := values.Rows(sheet)
+func (b *builder) shownRows(values *excelize.File, alias, sheet string, layout *sheetLayout) (shown [][]sheetCell, _ error) {
+	rows, err := values.Rows(alias)
 	if err != nil {
 		return nil, err
 	}
@@ -100,16 +98,12 @@ func (b *builder) shownRows(values *excelize.File, sheet string, layout *sheetLa
 		}
 		var row []sheetCell
 		for i, text := range texts {
-			if strings.TrimSpace(text) == "" {
-				continue
+			text, why := layout.shownText(number, i+1, text)
+			if why != "" {
+				b.doubtSheet(why, sheet)
 			}
-			switch layout.isShown(number, i+1) {
-			case maybe:
-				b.doubtSheet("a cell with some struck text", sheet)
-				row = append(row, sheetCell{i, gap})
-			case yes:
+			if text != "" {
 				row, size = append(row, sheetCell{i, text}), size+len(text)
-			default:
 			}
 		}
 		if len(row) > 0 {

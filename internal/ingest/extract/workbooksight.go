@@ -56,28 +56,41 @@ func (c *tagCounter) Write(xml []byte) (int, error) {
 	return len(xml), nil
 }
 
-// cellMarks is what a workbook's styles and strings hide, by their positions.
+// cellMarks is what a workbook's styles and strings say of its cells, by their positions.
 type cellMarks struct {
+	reading       *Reading
 	hidingStyles  map[int]bool
 	struckStrings map[int]bool
-	cells         int
+	styles        []cellStyle
+	// ruleStyles are those that conditional formats name.
+	ruleStyles []*element
+	// richStrings has those with fonts of their own.
+	richStrings map[int]*richText
+	numbers     numberWriter
+	cells       int
 }
 
-func readCellMarks(f *wordFile, parts map[string]string) *cellMarks {
-	m, styles := &cellMarks{hidingStyles: map[int]bool{}, struckStrings: map[int]bool{}}, f.part(parts["styles"])
-	fonts, formats := styles.child("fonts").children(), styles.child("numFmts").by("numFmtId")
+func (r *Reading) readCellMarks(f *wordFile, parts map[string]string) *cellMarks {
+	styles := f.part(parts["styles"])
+	m := &cellMarks{
+		reading: r, hidingStyles: map[int]bool{}, struckStrings: map[int]bool{}, richStrings: map[int]*richText{},
+		styles: readCellStyles(styles), ruleStyles: styles.child("dxfs").children(),
+	}
+	formats := styles.child("numFmts").by("numFmtId")
 	for i, style := range styles.child("cellXfs").children() {
-		font, _ := strconv.Atoi(style.attribute("fontId"))
 		code := formats[style.attribute("numFmtId")].attribute("formatCode")
 		showsNothing := strings.Count(code, ";") >= 3 && strings.Trim(code, `; "`) == ""
-		m.hidingStyles[i] = showsNothing || font >= 0 && font < len(fonts) && fonts[font].child("strike").isOn()
+		m.hidingStyles[i] = showsNothing || m.styles[i].font.isStruck
 	}
 	if name := parts["sharedStrings"]; name != "" && f.err == nil {
-		position := -1
-		f.err = f.eachTag(name, func(tag *element, _ *xml.Decoder) error {
+		position, text := -1, &richText{}
+		f.err = f.eachTag(name, func(tag *element) error {
 			if tag.name() == "si" {
-				position++
-			} else if tag.name() == "strike" && tag.isOn() {
+				position, text = position+1, &richText{}
+			} else if text.read(tag); text.hasFonts {
+				m.richStrings[position] = text
+			}
+			if tag.name() == "strike" && tag.isOn() {
 				m.struckStrings[position] = true
 			}
 			return nil
@@ -86,8 +99,11 @@ func readCellMarks(f *wordFile, parts map[string]string) *cellMarks {
 	return m
 }
 
-// eachTag streams a part's start tags, as elements without children. The decoder stands just after the tag.
-func (f *wordFile) eachTag(name string, visit func(*element, *xml.Decoder) error) error {
+// textTags are those that eachTag gives with their text.
+var textTags = map[string]bool{"t": true, "v": true, "sqref": true}
+
+// eachTag streams a part's tags, as elements without children.
+func (f *wordFile) eachTag(name string, visit func(*element) error) error {
 	name, _ = f.spelling(name)
 	file, err := f.zip.Open(name)
 	if err != nil {
@@ -96,18 +112,26 @@ func (f *wordFile) eachTag(name string, visit func(*element, *xml.Decoder) error
 	defer file.Close()
 	const deepest = 100
 	var tag element
-	for tags, depth := xml.NewDecoder(file), 0; ; {
+	var text []byte
+	for tags, depth, takesText := xml.NewDecoder(file), 0, false; ; {
 		token, err := tags.Token()
 		switch token := token.(type) {
 		case xml.StartElement:
-			tag.XMLName, tag.Attributes = token.Name, token.Attr
+			tag, text, takesText = element{XMLName: token.Name, Attributes: token.Attr}, text[:0], textTags[token.Name.Local]
 			if depth++; depth > deepest {
 				err = errors.New("its tags nest too deep")
-			} else {
-				err = visit(&tag, tags)
+			} else if !takesText {
+				err = visit(&tag)
+			}
+		case xml.CharData:
+			if takesText {
+				text = append(text, token...)
 			}
 		case xml.EndElement:
-			depth--
+			if depth--; takesText {
+				tag.Text, takesText = string(text), false
+				err = visit(&tag)
+			}
 		}
 		switch {
 		case errors.Is(err, io.EOF):
@@ -124,50 +148,74 @@ func (f *wordFile) eachTag(name string, visit func(*element, *xml.Decoder) error
 type sheetLayout struct {
 	*cellMarks
 	hiddenRows, hiddenColumns map[int]bool
-	// unshown has the single cells that readers don't see, or may not.
-	unshown           map[[2]int]truth
-	lastRow, drawings int
-	// column is the last that has been read, and isShared says that its value is a string's position.
-	column   int
-	isShared bool
-}
+	// unshown has the cells whose style hides them, or that have struck text. covered has those that are merged into another,
+	// and mayHide those under a conditional format that may hide them.
+	unshown          map[[2]int]truth
+	covered, mayHide map[[2]int]bool
+	amended          map[[2]int]amendment
 
-func (l *sheetLayout) isShown(row, column int) truth {
-	if l.hiddenRows[row] || l.hiddenColumns[column] {
-		return no
-	}
-	if shown, isMarked := l.unshown[[2]int{row, column}]; isMarked {
-		return shown
-	}
-	return yes
+	lastRow, lastColumn, drawings int
+	// column is the last that has been read in its row.
+	column      int
+	cell        openCell
+	conditional conditionalRange
 }
 
 func (m *cellMarks) readLayout(f *wordFile, name string) (*sheetLayout, error) {
-	l := &sheetLayout{cellMarks: m, hiddenRows: map[int]bool{}, hiddenColumns: map[int]bool{}, unshown: map[[2]int]truth{}}
-	inCell := 0
-	return l, f.eachTag(name, func(tag *element, tags *xml.Decoder) (err error) {
-		switch tag.name() {
-		case "r", "rPh":
-			if inCell++; inCell > mostRunsInCell {
-				err = errors.New("a cell has too many runs of text")
-			}
-		case "col":
-			err = l.readColumns(tag)
-		case "row":
-			err = l.readRow(tag)
-		case "c":
-			inCell, err = 0, l.readCell(tag)
-		case "v":
-			err = l.readValue(tags)
-		case "strike":
-			l.markStruck(tag.isOn())
-		case "mergeCell":
-			err = l.readMerge(tag.attribute("ref"))
-		case "drawing":
-			l.drawings++
+	l := &sheetLayout{
+		cellMarks: m, hiddenRows: map[int]bool{}, hiddenColumns: map[int]bool{}, unshown: map[[2]int]truth{},
+		covered: map[[2]int]bool{}, mayHide: map[[2]int]bool{}, amended: map[[2]int]amendment{},
+	}
+	if err := f.eachTag(name, l.readTag); err != nil {
+		return nil, err
+	}
+	l.endCell()
+	return l, l.endConditional()
+}
+
+func (l *sheetLayout) readTag(tag *element) (err error) {
+	switch name := tag.name(); {
+	case name == "col":
+		return l.readColumns(tag)
+	case name == "row":
+		return l.readRow(tag)
+	case name == "c":
+		return l.readCell(tag)
+	case name == "mergeCell":
+		return l.readMerge(tag.attribute("ref"))
+	case name == "drawing":
+		l.drawings++
+	case name == "conditionalFormatting", name == "dataValidations", name == "ext":
+		l.endCell()
+		err = l.endConditional()
+		l.conditional = conditionalRange{isOpen: name == "conditionalFormatting", cells: tag.attribute("sqref")}
+	case l.conditional.isOpen:
+		l.readConditional(tag)
+	case l.cell.style.format != nil:
+		return l.readWithinCell(tag)
+	}
+	return err
+}
+
+func (l *sheetLayout) readWithinCell(tag *element) error {
+	switch c := &l.cell; tag.name() {
+	case "f":
+		c.hasFormula = true
+	case "v":
+		c.value = tag.Text
+		position, err := strconv.Atoi(strings.TrimSpace(tag.Text))
+		l.markStruck(c.kind == "s" && err == nil && l.struckStrings[position])
+	case "r", "rPh", "t", "rPr", "rFont", "vertAlign", "strike":
+		l.markStruck(tag.name() == "strike" && tag.isOn())
+		if tag.name() == "r" || tag.name() == "rPh" {
+			c.runs++
 		}
-		return err
-	})
+		if c.runs > mostRunsInCell {
+			return errors.New("a cell has too many runs of text")
+		}
+		c.inline.read(tag)
+	}
+	return nil
 }
 
 func (m *cellMarks) count(cells int) error {
@@ -228,20 +276,13 @@ func (l *sheetLayout) readCell(tag *element) (err error) {
 		l.unshown[[2]int{row, column}] = no
 	}
 	passed := column - l.column
-	l.column, l.isShared = column, tag.attribute("t") == "s"
+	l.endCell()
+	l.column, l.lastColumn = column, max(l.lastColumn, column)
+	l.cell = openCell{at: [2]int{row, column}, kind: tag.attribute("t"), style: plainStyle}
+	if style >= 0 && style < len(l.styles) {
+		l.cell.style = l.styles[style]
+	}
 	return l.count(passed)
-}
-
-func (l *sheetLayout) readValue(tags *xml.Decoder) error {
-	if !l.isShared || len(l.struckStrings) == 0 {
-		return nil
-	}
-	token, err := tags.Token()
-	if text, ok := token.(xml.CharData); ok {
-		position, _ := strconv.Atoi(strings.TrimSpace(string(text)))
-		l.markStruck(l.struckStrings[position])
-	}
-	return err
 }
 
 // markStruck is for the last cell that has been read.
@@ -267,7 +308,7 @@ func (l *sheetLayout) readMerge(cells string) error {
 	for row := top; row <= bottom; row++ {
 		for column := left; column <= right; column++ {
 			if row != top || column != left {
-				l.unshown[[2]int{row, column}] = no
+				l.covered[[2]int{row, column}] = true
 			}
 		}
 	}

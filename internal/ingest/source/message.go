@@ -26,13 +26,14 @@ type unpacking struct {
 	depth, attachments int
 	bytes              int64
 	text               int
+	reading            extract.Reading
 }
 
 // readMessage makes one document of a message and its attachments, so that they share its restrictions.
 func (r *Reader) readMessage(kind string, data []byte, u *unpacking) (Content, error) {
-	read := extract.EML
+	read := u.reading.EML
 	if kind == msg {
-		read = extract.MSG
+		read = u.reading.MSG
 	}
 	m, err := read(data)
 	if err != nil {
@@ -101,6 +102,9 @@ func envelopeOf(m *extract.Message) string {
 func (r *Reader) attach(to *Content, a extract.Attachment, u *unpacking) error {
 	name := shortened(a.Name, longestValue)
 	content, err := r.readAttachment(a, u)
+	if err == nil && len(to.Document.GetChunks())+len(content.Document.GetChunks()) > validate.MaxChunks {
+		err = fmt.Errorf("the message would have more than %d chunks", validate.MaxChunks)
+	}
 	if errors.As(err, new(Passing)) {
 		return err
 	} else if err != nil {

@@ -86,7 +86,7 @@ func (r *Reader) Read(name string, data []byte, styleSheet func(href string) []b
 		return r.readPage(name, data, styleSheet)
 	}
 	return r.remember(r.parsed, memo.KeyOf(extensionOf(name)+r.Way(), data), func() (Content, error) {
-		return r.parse(name, data, &unpacking{})
+		return r.parseFile(name, data)
 	})
 }
 
@@ -155,19 +155,19 @@ func (r *Reader) parse(name string, data []byte, u *unpacking) (content Content,
 	case eml, msg:
 		return r.readMessage(kind, data, u)
 	default:
-		text, err = readOffice(kind, data)
+		text, err = readOffice(kind, data, &u.reading)
 		return contentOf(text, kind), err
 	}
 }
 
-func readOffice(kind string, data []byte) (extract.Text, error) {
+func readOffice(kind string, data []byte, reading *extract.Reading) (extract.Text, error) {
 	switch kind {
 	case word:
 		return extract.Word(data)
 	case sheets:
-		return extract.Workbook(data)
+		return reading.Workbook(data)
 	case slides:
-		return extract.Slides(data)
+		return reading.Slides(data)
 	}
 	return extract.Text{}, errCannotRead(cmp.Or(kind, "such"))
 }
@@ -206,7 +206,7 @@ func (r *Reader) convert(command convert.Command, extension string, data []byte)
 		} else if err != nil {
 			return Content{}, Passing{fmt.Errorf("it can't be converted: %w", err)}
 		}
-		content, err := (&Reader{}).parse(nameByContent(output), output, &unpacking{})
+		content, err := (&Reader{}).parseFile(nameByContent(output), output)
 		if errors.Is(err, extract.ErrScan) {
 			return Content{}, unconverted{errNoText}
 		} else if err != nil {

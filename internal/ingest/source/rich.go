@@ -84,6 +84,9 @@ func contentOf(text extract.Text, kind string) Content {
 		return Content{Doubts: text.Doubts}
 	}
 	doc, chunks := &picketv1.Document{}, pagedChunks(text.Paragraphs)
+	if kind == sheets && len(chunks) > validate.MaxChunks {
+		chunks = fewerChunks(chunks, text.Paragraphs)
+	}
 	var section, headings string
 	for _, c := range chunks {
 		first, labels := text.Paragraphs[c.first], map[string]string{}
@@ -111,6 +114,19 @@ func contentOf(text extract.Text, kind string) Content {
 		doc.EarlierReading = earlierReading(text, chunks)
 	}
 	return Content{doc, text.Doubts}
+}
+
+// fewerChunks joins those of one sheet until they are long, for a workbook with more than a document takes.
+func fewerChunks(chunks []chunk, all []extract.Paragraph) (joined []chunk) {
+	for _, c := range chunks {
+		last := len(joined) - 1
+		if last < 0 || len(joined[last].text) >= longChunk || all[joined[last].first].Section != all[c.first].Section {
+			joined = append(joined, c)
+		} else {
+			joined[last].text, joined[last].last = joined[last].text+"\n\n"+c.text, c.last
+		}
+	}
+	return joined
 }
 
 // headingsIn returns the first row with several values. It goes with the later chunks of its sheet as metadata.

@@ -59,8 +59,17 @@ func IsText(name string) bool {
 	return isMarkdown(name) || strings.EqualFold(filepath.Ext(name), ".txt")
 }
 
+// systemFolders are where Windows, file servers and file systems keep deleted files, snapshots and what they have recovered.
+var systemFolders = []string{
+	"$recycle.bin", "recycler", "#recycle", "@recycle", "network trash folder", "system volume information", "lost+found",
+	"#snapshot", "~snapshot", "@recently-snapshot", "@eadir", "dfsrprivate",
+}
+
+// IsSystemFolder goes by a folder's name.
+func IsSystemFolder(name string) bool { return slices.Contains(systemFolders, strings.ToLower(name)) }
+
 // Walk lists a folder's text files at any depth, and the other files. An id is the
-// folder's own name and the path below it. Hidden names are passed over, and links aren't followed.
+// folder's own name and the path below it. Hidden names and system folders are passed over, and links aren't followed.
 func (r *Reader) Walk(folder string) (files []TextFile, others []string, err error) {
 	absolute, err := filepath.Abs(folder)
 	if err != nil {
@@ -70,7 +79,7 @@ func (r *Reader) Walk(folder string) (files []TextFile, others []string, err err
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", folder, err)
-		case name != "." && strings.HasPrefix(entry.Name(), ".") && entry.IsDir():
+		case name != "." && entry.IsDir() && (strings.HasPrefix(entry.Name(), ".") || IsSystemFolder(entry.Name())):
 			return fs.SkipDir
 		case entry.IsDir() || strings.HasPrefix(entry.Name(), "."):
 			return nil
