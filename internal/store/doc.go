@@ -28,8 +28,9 @@
 //
 // Bulk writes enter the log one at a time, so a revocation waits behind one at most. After 10 s without a small write,
 // up to 256 KiB of them may be in the log together, so that one is replicated while another is applied. The permission
-// store's replicas evaluate a bulk write before it enters the log, and again only if what it read has changed. Bulk
-// writes, light restrictions and other writes each have 128 MiB of queue, and past that are refused.
+// store's replicas evaluate a bulk write before it enters the log, and again only if what it read has changed. So they
+// do a short write that has exceeded its budget of work (state/budget.go). Bulk writes, light restrictions and other
+// writes each have 128 MiB of queue, and past that are refused.
 //
 // # The start-up rule
 //

@@ -6,7 +6,17 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/state"
+)
+
+const (
+	// A command's budget is leastSteps, which take some tens of milliseconds, and one for each of its bytes.
+	leastSteps = 20_000
+	// A command of alwaysRehearsed bytes needs none.
+	alwaysRehearsed = 128 << 10
 )
 
 // restrictsDocuments reports whether a command of the version store may take text out of service. It takes nil too.
@@ -17,7 +27,7 @@ func restrictsDocuments(cmd *wire.VersionCommand) bool {
 // offer gives the command to its store once. A request may make several writes, and a refusal for overload says that
 // nothing was done. So once one has been saved, the refusal of another is an unavailable.
 func (w *write) offer(ctx context.Context) (*wire.Outcome, error) {
-	outcome, err := w.offerInTurn(ctx)
+	outcome, err := w.offerWithinBudget(ctx)
 	arrived, _ := ctx.Value(arrivalKey{}).(arrival)
 	switch {
 	case arrived.wrote == nil:
@@ -28,6 +38,22 @@ func (w *write) offer(ctx context.Context) (*wire.Outcome, error) {
 			"the %s has too many writes waiting, and only a part of this one was done: retry later with the same request_id", w.store)
 	}
 	return outcome, err
+}
+
+// offerWithinBudget keeps a short request that turns out to be much work, such as a move of large folders, from holding the
+// permission store's applying thread. The store gives up on it early, and then takes it as a rehearsed bulk write.
+func (w *write) offerWithinBudget(ctx context.Context) (*wire.Outcome, error) {
+	cmd := w.command
+	cmd.MostSteps = 0
+	if w.store == token.Permissions && !cmd.Rehearse && len(cmd.Body) < alwaysRehearsed && protocol.InForce(wire.MendsProtocol) {
+		cmd.MostSteps = leastSteps + uint32(len(cmd.Body))
+	}
+	outcome, err := w.offerInTurn(ctx)
+	if refusal.ReasonOf(err) != state.OverBudget {
+		return outcome, err
+	}
+	cmd.MostSteps, cmd.Bulk, cmd.Rehearse = 0, true, true
+	return w.offerInTurn(ctx)
 }
 
 func (w *write) offerInTurn(ctx context.Context) (*wire.Outcome, error) {

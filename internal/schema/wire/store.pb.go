@@ -180,6 +180,11 @@ type Command struct {
 	OwnRevisions []uint64 `protobuf:"varint,71,rep,packed,name=own_revisions,json=ownRevisions,proto3" json:"own_revisions,omitempty"`
 	// Raises the store's protocol to this, from the next entry on. It never lowers it.
 	RaiseProtocol uint32 `protobuf:"varint,90,opt,name=raise_protocol,json=raiseProtocol,proto3" json:"raise_protocol,omitempty"`
+	// From protocol 9: its budget in the applying thread, in reads and writes of records. A command that would exceed it does
+	// nothing, and its sender may try again with rehearse. 0 means none.
+	MostSteps uint32 `protobuf:"varint,91,opt,name=most_steps,json=mostSteps,proto3" json:"most_steps,omitempty"`
+	// From protocol 9: a bulk command that replicas evaluate beside the applying thread first, however short it is.
+	Rehearse      bool `protobuf:"varint,92,opt,name=rehearse,proto3" json:"rehearse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +322,20 @@ func (x *Command) GetRaiseProtocol() uint32 {
 		return x.RaiseProtocol
 	}
 	return 0
+}
+
+func (x *Command) GetMostSteps() uint32 {
+	if x != nil {
+		return x.MostSteps
+	}
+	return 0
+}
+
+func (x *Command) GetRehearse() bool {
+	if x != nil {
+		return x.Rehearse
+	}
+	return false
 }
 
 type Outcome struct {
@@ -1731,7 +1750,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"F\n" +
 	"\x06Roster\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x06R\fincarnations\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xd6\x03\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\x91\x04\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -1748,7 +1767,10 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\tpast_time\x18P \x01(\x03R\bpastTime\x12(\n" +
 	"\x10reset_time_floor\x18Q \x01(\bR\x0eresetTimeFloor\x12#\n" +
 	"\rown_revisions\x18G \x03(\x04R\fownRevisions\x12%\n" +
-	"\x0eraise_protocol\x18Z \x01(\rR\rraiseProtocol\"w\n" +
+	"\x0eraise_protocol\x18Z \x01(\rR\rraiseProtocol\x12\x1d\n" +
+	"\n" +
+	"most_steps\x18[ \x01(\rR\tmostSteps\x12\x1a\n" +
+	"\brehearse\x18\\ \x01(\bR\brehearse\"w\n" +
 	"\aOutcome\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +

@@ -160,6 +160,25 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rehearse {
+		i--
+		if m.Rehearse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.MostSteps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostSteps))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.RaiseProtocol != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseProtocol))
 		i--
@@ -1671,6 +1690,12 @@ func (m *Command) SizeVT() (n int) {
 	if m.RaiseProtocol != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseProtocol))
 	}
+	if m.MostSteps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MostSteps))
+	}
+	if m.Rehearse {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2928,6 +2953,45 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostSteps", wireType)
+			}
+			m.MostSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostSteps |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rehearse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rehearse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -163,7 +163,9 @@ func (d *departureWriter) finish(cmd *wire.PermissionCommand, changed []bool) {
 	d.old = newFreezer(d.frozenStore, d.journal.before(), d.w)
 	var due []dueDeparture
 	for _, m := range d.moves {
-		due = append(due, d.depart(m)...)
+		if due = append(due, d.depart(m)...); d.w.err != nil {
+			return // the request does nothing, so the rest would only hold up other writes
+		}
 	}
 	for _, v := range d.visits {
 		due = append(due, d.departFromVisit(v)...)

@@ -36,6 +36,8 @@ type Write struct {
 
 	encoded       []byte
 	stamped, bulk bool
+	// rehearse is its command's.
+	rehearse bool
 	// cost is a guess at the work of applying it. Bulk writes go one at a time, so they all cost the same.
 	cost int
 	// date is the one that its sender gave, or 0. It was true when the host's Elapsed was arrived.
@@ -60,7 +62,8 @@ func NewWrite(encoded []byte, date int64, reply func(*wire.Outcome, error)) (*Wr
 	request := &wire.Command{RequestId: command.RequestId, Author: command.Author, Fingerprint: command.Fingerprint}
 	bulk := command.Bulk || len(encoded) > mostSmallBytes
 	date = max(date, command.PastTime) // gateways of protocol 7 send only the second
-	w := &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: bulk, cost: 1, date: date, request: request, reply: reply}
+	w := &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: bulk, rehearse: command.Rehearse,
+		cost: 1, date: date, request: request, reply: reply}
 	if !bulk {
 		w.cost += len(command.Body) / bytesPerCost
 	}

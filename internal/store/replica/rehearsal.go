@@ -49,7 +49,7 @@ func (r *Replica) rehearsed(w *Write) bool {
 	if r.ticks < r.quietAt {
 		share = rehearsedShare
 	}
-	if !able || len(w.encoded) < r.cfg.PageBytes/share || len(w.encoded) > maxRehearsedBytes {
+	if !able || len(w.encoded) < r.cfg.PageBytes/share && !w.rehearse || len(w.encoded) > maxRehearsedBytes {
 		return true
 	}
 	if r.held == nil {

@@ -35,3 +35,15 @@ func TestMiddlingWritesAreRehearsedOnlyBesideSmallOnes(t *testing.T) {
 	s.tick(1)
 	require.False(t, isRehearsed(middling))
 }
+
+func TestAShortWriteIsRehearsedIfItAsks(t *testing.T) {
+	s := newScript(t, 1)
+	s.cfg.Machine = rehearsable{}
+	s.settle()
+	dear := s.write(&wire.Command{Stamp: &wire.Point{}, Bulk: true, Rehearse: true})
+	s.Settle()
+	require.NotNil(t, s.held)
+	small := s.write(&wire.Command{Stamp: &wire.Point{}})
+	s.settle()
+	require.Equal(t, small.revision+1, dear.revision)
+}

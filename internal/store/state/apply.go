@@ -160,7 +160,7 @@ func evaluate(machine Machine, tx Txn, command *wire.Command) (result []byte, er
 			return nil, refusal.Unavailable(refusal.Held, "the cluster takes no writes, since %s", why)
 		}
 	}
-	return applyWithinBudget(machine, tx, command.Body)
+	return applyWithinBudget(machine, tx, command)
 }
 
 func (s *State) outcome(revision uint64, result []byte, signer uint64) *wire.Outcome {

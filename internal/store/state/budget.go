@@ -1,20 +1,38 @@
 package state
 
-import "larkmoor.example/picket/internal/base/refusal"
+import (
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
+)
 
 // mostSteps bounds one command's calls to its Txn, and the keys that they visit. Entries are applied in turn, on every
 // replica and again after a restart, so one that never ended would stop the store for good. Steps are counted, and not
 // timed, so that all replicas agree. It is a last resort: several times what reading all of a full-size store takes.
 const mostSteps = 1 << 27
 
-// applyWithinBudget rejects a command that takes more steps than that, whatever the machine makes of it.
+// OverBudget is the reason for rejecting a command that would exceed its own most_steps. No receipt remembers that.
+const OverBudget refusal.Reason = "OVER_BUDGET"
+
+// overBudget is the panic that ends such a command. An error would not do, since a machine may compute on after one.
+type overBudget struct{}
+
+// applyWithinBudget rejects a command that takes more steps than either bound, whatever the machine makes of it.
 // Entries that were logged without a budget must keep their effect.
-func applyWithinBudget(machine Machine, tx Txn, body []byte) ([]byte, error) {
+func applyWithinBudget(machine Machine, tx Txn, command *wire.Command) (result []byte, rejection error) {
 	if tx.Protocol() < 4 {
-		return machine.Apply(tx, body)
+		return machine.Apply(tx, command.Body)
 	}
-	counted := &countedTxn{Txn: tx}
-	result, rejection := machine.Apply(counted, body)
+	counted := &countedTxn{Txn: tx, budget: int(command.MostSteps)}
+	defer func() {
+		if !counted.isOverBudget() {
+			return
+		}
+		if failure := recover(); failure != nil && failure != (overBudget{}) {
+			panic(failure)
+		}
+		result, rejection = nil, refusal.Unavailable(OverBudget, "the write needs more work than it may have at once")
+	}()
+	result, rejection = machine.Apply(counted, command.Body)
 	if counted.steps > mostSteps {
 		return nil, tooMuchWork()
 	}
@@ -28,10 +46,20 @@ func tooMuchWork() error {
 type countedTxn struct {
 	Txn
 	steps int
+	// budget is the command's own, or 0.
+	budget int
+}
+
+func (t *countedTxn) isOverBudget() bool { return t.budget != 0 && t.steps > t.budget }
+
+func (t *countedTxn) spend(steps int) {
+	if t.steps += steps; t.isOverBudget() {
+		panic(overBudget{})
+	}
 }
 
 func (t *countedTxn) step() error {
-	if t.steps++; t.steps > mostSteps {
+	if t.spend(1); t.steps > mostSteps {
 		return tooMuchWork()
 	}
 	return nil
@@ -56,7 +84,7 @@ func (t *countedTxn) Count(prefix []byte, most int) (int, error) {
 		return 0, err
 	}
 	n, err := t.Txn.Count(prefix, most)
-	t.steps += n
+	t.spend(n)
 	return n, err
 }
 
@@ -65,7 +93,7 @@ func (t *countedTxn) Scan(prefix []byte, visit func(key, value []byte)) error {
 		return err
 	}
 	return t.Txn.Scan(prefix, func(key, value []byte) {
-		t.steps++
+		t.spend(1)
 		visit(key, value)
 	})
 }

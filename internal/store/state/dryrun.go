@@ -23,7 +23,7 @@ func (v *View) DryRun(machine Machine, body []byte) (ops []*wire.Op, at *wire.Po
 		if headerErr == nil {
 			at, header.Position.Term = header.Position, header.Term
 		}
-		_, rejection = applyWithinBudget(machine, tx, body)
+		_, rejection = applyWithinBudget(machine, tx, &wire.Command{Body: body})
 		for _, op := range tx.ops {
 			if keys.BucketOf(op.Key).HoldsFacts() {
 				ops = append(ops, &wire.Op{Key: op.Key, Value: op.Value, Deleted: op.Deleted})
