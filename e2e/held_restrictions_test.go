@@ -1,18 +1,23 @@
 package e2e
 
 import (
+	"io"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/awaited"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -78,8 +83,8 @@ func TestAReleaseWaitsForRestrictionsThatHaveReachedNothing(t *testing.T) {
 	refused(t, err, connect.CodeNotFound, "picket release repeats it")
 	mustRun(t, "retract", "--dir", c.Dir, "notice", "--version", "2", "--chunks", "1")
 	mustRun(t, "retract", "--dir", c.Dir, "--folder", "claim-9")
-	_, err = rig.Run(t, "suspend", "--dir", c.Dir, "user:Ana")
-	require.ErrorContains(t, err, "user:ana", "a misspelling is still refused")
+	mustRun(t, "suspend", "--dir", c.Dir, "user:naa")
+	mustRun(t, "retract", "--dir", c.Dir, "--folder", "claim-7")
 
 	t.Log("an expiry that is noted doesn't postpone an earlier one that has been set since")
 	mustRun(t, "expire", "--dir", c.Dir, "offer", "--at", "2200-01-01T00:00:00Z")
@@ -87,7 +92,7 @@ func TestAReleaseWaitsForRestrictionsThatHaveReachedNothing(t *testing.T) {
 	s.expire(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC), "offer")
 
 	_, err = rig.Run(t, "release", "--dir", c.Dir, "--accept-gap")
-	for _, left := range []string{`retract "gone"`, `retract "notice" --version 2`, `retract --folder "claim-9"`} {
+	for _, left := range []string{`retract "gone"`, `retract "notice" --version 2`, `retract --folder "claim-9"`, `"user:naa"`} {
 		require.ErrorContains(t, err, left)
 	}
 	_, err = once(c, 0).Search(s.ctx(), everything("ana"))
@@ -95,9 +100,52 @@ func TestAReleaseWaitsForRestrictionsThatHaveReachedNothing(t *testing.T) {
 	_, err = once(c, 0).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "notice"})
 	require.Equal(t, "HELD", client.Reason(err))
 
+	t.Log("a release that was refused has forgotten no folder")
+	s.permit("doc:new-letter parent folder:claim-7")
+	s.put(doc("new-letter", "new letter"))
 	mustRun(t, "release", "--dir", c.Dir, "--accept-gap", "--drop-unmatched")
 	c.WaitReady()
 	require.Equal(t, []string{"notice"}, s.texts("ana"))
+}
+
+// The gap had two loads of a document, and a hold and an expiry between them.
+func TestANotedHoldAndExpiryBindTheLoadsThatFollow(t *testing.T) {
+	t.Parallel()
+	c, s := heldSinceMonday(t)
+	lapsed := time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
+	load := func(text string, expires time.Time) uint64 {
+		offer := with(doc("offer", text), func(d *pb.Document) { d.ExpiresAt = timestamppb.New(expires) })
+		saved, err := s.PutDocuments(s.ctx(), &pb.PutDocumentsRequest{Documents: []*pb.Document{offer}, Load: &pb.Load{Source: "dms"}})
+		require.NoError(t, err)
+		return saved.Versions[0]
+	}
+	mustRun(t, "hold", "--dir", c.Dir, "offer", "--reason", "matter 7")
+	mustRun(t, "expire", "--dir", c.Dir, "offer", "--at", lapsed.Format(time.RFC3339))
+	s.permit("doc:offer parent folder:all")
+	first := load("first offer", lapsed)
+	load("second offer", lapsed)
+	serveAgain(t, c)
+	require.Equal(t, "first offer", s.kept("offer", first))
+	load("third offer", lapsed.AddDate(200, 0, 0))
+	s.sees("ana", "offer", false)
+}
+
+func TestNothingIsNotedOnceAReleaseHasBegun(t *testing.T) {
+	t.Parallel()
+	c, _ := heldSinceMonday(t)
+	session, err := operator.Open(t.Context(), c.Dir, io.Discard)
+	require.NoError(t, err)
+	defer session.Close()
+	mustRun(t, "retract", "--dir", c.Dir, "--folder", "claim-7")
+	var late error
+	require.NoError(t, backup.Release(t.Context(), session, backup.ReleaseOptions{
+		AcceptGap: true,
+		RetractSelection: func(*client.Client, awaited.Restriction) error {
+			_, late = rig.Run(t, "retract", "--dir", c.Dir, "notice", "appendix")
+			return nil
+		},
+	}))
+	require.ErrorContains(t, late, awaited.TooLate)
 }
 
 // A load waits for the index last. Clients repeat a call that is refused as unavailable, which kept each load for 30 s.

@@ -16,7 +16,7 @@ These were decided by argument.
 | A file of command lines in the cluster's directory | It misses the API, and a release from another operator's directory |
 | **Note the restriction in the version store, and repeat it at the release** | Chosen. Nothing is served until then, and the repeat is the ordinary write, with its marks, receipts and forwarding |
 
-Permissions need no document, so they are written at once, with the unknown name. A name that is like a known one is still refused, and the command names the others.
+Permissions need no document, so they are written at once, with the unknown name. The release waits until a load or a grant has named it too.
 
 ## What the release does
 
@@ -27,10 +27,25 @@ I first meant to count it as settled by any later retraction of that document. B
 ## Wrong guesses
 
 - I asked the gate whether the cluster was on hold, with a second's patience, so that a silent store would delay no refusal. On a busy machine that would have brought the old answer back. Each store is now asked for its own keys, and the other only in a restored cluster.
-- The second attempt at a permission, with the unknown name allowed, got the first one's refusal: the store remembers refusals by their request ids.
+- The gateway first tried a permission twice, and the second attempt got the first one's refusal: the store remembers refusals by their request ids.
 - A retraction by metadata that had worked at once held up the release, since a retracted document has no metadata to match. The note now says that it has matched.
 - I let every command exit with 0 on the reason `NOTED`. An import that stops at such a refusal would have looked complete. Only the four commands do.
 
+## What a second reader broke
+
+A model that tested the first version found six bugs in 7 minutes. Each has a test.
+
+| bug | mend |
+| --- | --- |
+| A wall on a name that no load brought, such as a misspelling or a file renamed in the gap, passed with one line of warning. Release 0.4.0 had refused it | The store takes the unknown name itself and marks it unproven. That removed the gateway's second attempt and its guess at misspellings |
+| A release that was refused had already deleted the notes of folders | Notes stay until the hold is lifted |
+| A restriction that was noted during a release was never applied | The release first sets a key, under which nothing is noted |
+| A noted hold kept nothing until the release, so a second load erased the version | A put on hold applies it before it is acknowledged |
+| An expiry equal to the feed's was skipped, and so never became the person's | The earlier of the two dates is always written |
+| A repeated lowering of a joiner's clearance was a raise here, and made no pin. A repeated removal from a group kept no wall | On hold they are taken as if the store had had the row |
+
+Left: a group or a thing that is taken out of another keeps only the walls that this cluster has at that time. A folder that is renamed in the gap is noticed by one document that its retraction had matched.
+
 ## Cost
 
-A cluster that serves pays one read of its store for each refusal of an unknown name, and `retract --folder` lists one page more. A release makes one write for each note.
+A cluster that serves pays one lookup for each write of permissions, one read of its store for each refusal of an unknown document, and `retract --folder` lists one page more. A release makes one write for each note.

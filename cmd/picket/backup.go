@@ -131,7 +131,7 @@ archive takes that over, which fences the old cluster: once that sees it, it ser
 	})
 	options.RetractSelection = func(c *client.Client, r awaited.Restriction) error { return repeatSelection(cmd, c, r) }
 	cmd.Flags().BoolVar(&options.DropUnmatched, "drop-unmatched", false,
-		"give up the restrictions that were repeated during the hold, and whose documents or versions no load has brought")
+		"wait no longer for the names, documents and versions that were restricted during the hold, and that no load has brought")
 	cmd.Flags().BoolVar(&options.AcceptGap, "accept-gap", false,
 		"serve although writes may be missing: what was revoked or retracted then, and not repeated, is served again")
 	cmd.Flags().BoolVar(&options.OwnerOff, "owner-off", false,

@@ -191,7 +191,7 @@ func sayEffect(cmd *cobra.Command, change *picketv1.PermissionChange, saved *pic
 		fmt.Fprintln(cmd.OutOrStdout(), "Nothing changed: it was already so. Token:", saved.GetToken())
 	}
 	for _, name := range saved.GetUnknownNames() {
-		fmt.Fprintf(cmd.OutOrStdout(), "%q had never been seen. The cluster is on hold, so a load may yet bring it: check the spelling.\n", name)
+		fmt.Fprintf(cmd.OutOrStdout(), "%q had never been seen. The cluster is on hold, so picket release waits for a load to bring it.\n", name)
 	}
 	if len(ways) > 0 {
 		fmt.Fprintln(cmd.OutOrStdout(), "But", still)

@@ -53,8 +53,9 @@ func (s *retractionSelection) noteIfOnHold(
 	}
 	defer session.Close()
 	for _, r := range s.restrictions(options) {
-		err := repeatSelection(cmd, c, r)
-		r.Matched = err == nil
+		one := selectionOf(r)
+		err := one.retractNow(cmd, c, options, false)
+		r.Matched = one.first
 		if matchesNothing(err) {
 			err = nil
 		}
@@ -82,11 +83,22 @@ func (s *retractionSelection) restrictions(options *picketv1.RetractDocumentsReq
 	return all
 }
 
+func selectionOf(r awaited.Restriction) *retractionSelection {
+	return &retractionSelection{folders: r.Folders, filters: r.Filters, where: r.Where, changed: map[string]bool{}}
+}
+
+// repeatSelection fails if what the selection has matched before has left the folder, since files of the gap may have gone with it.
 func repeatSelection(cmd *cobra.Command, c *client.Client, r awaited.Restriction) error {
-	s := &retractionSelection{folders: r.Folders, filters: r.Filters, where: r.Where, changed: map[string]bool{}}
-	err := s.retractNow(cmd, c, &picketv1.RetractDocumentsRequest{Also: r.Also, Spare: r.Spare}, false)
-	if r.Matched && matchesNothing(err) { // a retracted document has no metadata
+	err := selectionOf(r).retractNow(cmd, c, &picketv1.RetractDocumentsRequest{Also: r.Also, Spare: r.Spare}, false)
+	if r.Matched == "" || err != nil && !matchesNothing(err) {
+		return err
+	}
+	if len(r.Folders) == 0 { // a retracted document has no metadata to match
 		return nil
+	}
+	still, err := listPresent(cmd, c, &picketv1.ListDocumentsRequest{Folders: r.Folders, DocumentIds: []string{r.Matched}})
+	if err == nil && len(still) == 0 {
+		err = fmt.Errorf("%q has left the folder, which may have been renamed", r.Matched)
 	}
 	return err
 }

@@ -32,6 +32,8 @@ var errNoMatch = errors.New("no document matches; nothing was done")
 type retractionSelection struct {
 	folders, filters, where []string
 	preview                 bool
+	// first is the first document that it has retracted.
+	first string
 	// left has the old ids that the latest listing passed over, since their retraction would reach beyond it.
 	left []string
 	// changed has the documents that changed or moved between a listing and their turn, and so are still to be judged.
@@ -287,6 +289,7 @@ func (s *retractionSelection) retractMatches(cmd *cobra.Command, c *client.Clien
 		if err := s.retractAll(cmd, c, found, options, all); err != nil {
 			return err
 		}
+		s.first = cmp.Or(s.first, found[0].Id)
 		if found, err = s.list(cmd, c, options); err != nil && !errors.Is(err, errNoMatch) {
 			return fmt.Errorf("%w\nThose are retracted, but others may have been put meanwhile: run the same command again", err)
 		}

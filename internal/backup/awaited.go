@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -18,60 +20,113 @@ import (
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/awaited"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // NoteAwaited leaves a restriction for the release to repeat.
 func NoteAwaited(ctx context.Context, s *operator.Session, r awaited.Restriction) error {
-	entry := r.Entry()
-	if !r.Matched { // an earlier run may have
-		entry.Expected = []byte{}
+	if earlier, err := readRecord(ctx, s, token.Versions, r.Entry().Key); err != nil {
+		return err
+	} else if earlier != "" && r.Matched == "" { // an earlier run may have retracted all that matched
+		if r, err = awaited.Parse([]byte(earlier)); err != nil {
+			return err
+		}
 	}
-	_, err := write(ctx, s, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{entry}})
+	_, err := write(ctx, s, token.Versions, operator.Write{Entries: awaited.Entries(r)})
 	if errors.Is(err, errOvertaken) {
-		return nil
+		return errors.New(awaited.TooLate)
 	}
 	return err
 }
 
-// repeatAwaited comes before any hold is lifted. It fails unless each restriction has been applied, or may be dropped.
-func repeatAwaited(ctx context.Context, s *operator.Session, options ReleaseOptions) error {
-	restrictions, err := readAwaited(ctx, s)
-	if err != nil || len(restrictions) == 0 {
+// withAwaited lifts the holds once each restriction that was made during them has reached something, or may be dropped.
+// The notes stay until then, since a load may bring more of a folder after a release that has failed.
+func withAwaited(ctx context.Context, s *operator.Session, options ReleaseOptions, lift func() error) (err error) {
+	if _, err := write(ctx, s, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{{Key: keys.ReleasingKey, Value: []byte{1}}}}); err != nil {
 		return err
 	}
-	api, err := client.FromDir(s.Cluster.Config().Dir)
+	defer func() {
+		err = errors.Join(err, deleteKeys(context.WithoutCancel(ctx), s, token.Versions, [][]byte{keys.ReleasingKey}))
+	}()
+	notes, unmatched, err := repeatAwaited(ctx, s, options)
 	if err != nil {
 		return err
 	}
-	var left []string
+	marks, unproven, err := readUnproven(ctx, s)
+	if err != nil {
+		return err
+	}
+	if unmatched = append(unmatched, unproven...); len(unmatched) > 0 && !options.DropUnmatched {
+		return fmt.Errorf("the cluster stays on hold, since these restrictions have reached nothing:\n  %s\n"+
+			"Run the loads that bring what they name, and release again. If that has another name or version here, restrict it by that.\n"+
+			"Once nothing that they were meant for can be served, pass --drop-unmatched", strings.Join(unmatched, "\n  "))
+	}
+	for _, line := range unmatched {
+		s.Say("Not waited for: %s", line)
+	}
+	if err := lift(); err != nil {
+		return err
+	}
+	return errors.Join(deleteKeys(ctx, s, token.Versions, notes), deleteKeys(ctx, s, token.Permissions, marks))
+}
+
+func deleteKeys(ctx context.Context, s *operator.Session, of token.Store, all [][]byte) error {
+	for some := range slices.Chunk(all, validate.MaxItems) {
+		var w operator.Write
+		for _, key := range some {
+			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: key, Delete: true})
+		}
+		if _, err := write(ctx, s, of, w); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeatAwaited returns the keys of the notes, and a line for each restriction that was refused.
+func repeatAwaited(ctx context.Context, s *operator.Session, options ReleaseOptions) (notes [][]byte, unmatched []string, _ error) {
+	restrictions, err := readAwaited(ctx, s)
+	if err != nil || len(restrictions) == 0 {
+		return nil, nil, err
+	}
+	api, err := client.FromDir(s.Cluster.Config().Dir)
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, r := range restrictions {
+		notes = append(notes, r.Entry().Key)
 		switch err := repeat(ctx, s, api, r, options); {
 		case err == nil:
 			s.Say("Repeated: %v", r)
 		case refusal.MayPass(err) || ctx.Err() != nil:
-			return fmt.Errorf("the cluster stays on hold, since %v couldn't be repeated: %w", r, err)
-		case options.DropUnmatched:
-			s.Say("Dropped: %v: %s", r, whyUnmatched(err))
+			return nil, nil, fmt.Errorf("the cluster stays on hold, since %v couldn't be repeated: %w", r, err)
 		default:
-			left = append(left, fmt.Sprintf("%v: %s", r, whyUnmatched(err)))
-			continue
-		}
-		settled := &wire.RawWrite_Entry{Key: r.Entry().Key, Delete: true}
-		if _, err := write(ctx, s, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{settled}}); err != nil {
-			return err
+			unmatched = append(unmatched, fmt.Sprintf("%v: %s", r, strings.TrimSuffix(refusal.Message(err), ". "+awaited.TooLate)))
 		}
 	}
-	if len(left) == 0 {
-		return nil
-	}
-	return fmt.Errorf("the cluster stays on hold, since these restrictions have reached nothing:\n  %s\n"+
-		"Run the loads that bring those documents, and release again. If one has another id or version here, restrict it by that.\n"+
-		"Once nothing that they were meant for can be served, pass --drop-unmatched", strings.Join(left, "\n  "))
+	return notes, unmatched, nil
 }
 
-func whyUnmatched(err error) string {
-	return strings.TrimSuffix(refusal.Message(err), ". "+awaited.Promise)
+// readUnproven returns the keys that mark names as unproven, and a line for each of those names that is no document with text either.
+func readUnproven(ctx context.Context, s *operator.Session) (marks [][]byte, unproven []string, _ error) {
+	found, err := s.Read(ctx, token.Permissions, &wire.GetRequest{Prefixes: [][]byte{keys.UnprovenPrefix}})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(found.Values)) {
+		marks = append(marks, []byte(key))
+		name, record := key[len(keys.UnprovenPrefix):], ""
+		if doc, isDocument := strings.CutPrefix(name, "doc:"); isDocument {
+			if record, err = readRecord(ctx, s, token.Versions, keys.VersionKey(doc)); err != nil {
+				return nil, nil, err
+			}
+		}
+		if name != "" && record == "" {
+			unproven = append(unproven, fmt.Sprintf("the rules on %q: nothing else has that name", name))
+		}
+	}
+	return marks, unproven, nil
 }
 
 func readAwaited(ctx context.Context, s *operator.Session) (restrictions []awaited.Restriction, _ error) {
@@ -107,9 +162,10 @@ func repeat(ctx context.Context, s *operator.Session, api *client.Client, r awai
 	case awaited.Hold:
 		_, err = retention.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason})
 	case awaited.Expiry:
-		if now.Expires == nil || *now.Expires > r.Expires.UnixMicro() {
-			_, err = api.SetExpiry(ctx, &picketv1.SetExpiryRequest{DocumentIds: []string{r.Document}, ExpiresAt: timestamppb.New(r.Expires)})
+		if now.Expires != nil && *now.Expires < r.Expires.UnixMicro() { // it becomes the person's, so that no load postpones it
+			r.Expires = time.UnixMicro(*now.Expires)
 		}
+		_, err = api.SetExpiry(ctx, &picketv1.SetExpiryRequest{DocumentIds: []string{r.Document}, ExpiresAt: timestamppb.New(r.Expires)})
 	case awaited.Retraction:
 		retraction := &picketv1.Retraction{DocumentId: r.Document}
 		if len(r.Chunks) > 0 && (now.Withdrawn || !keys.WhollyRetracted(&now)) { // positions belong to one version

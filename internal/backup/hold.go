@@ -103,31 +103,34 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 			return err
 		}
 	}
-	if err := repeatAwaited(ctx, s, options); err != nil {
-		return err
-	}
-	if err := releaseLosses(ctx, s, losses); err != nil || unreleasable != nil {
-		return cmp.Or(err, unreleasable)
-	}
-	switch {
-	case lift != nil:
-		for _, g := range restored {
-			s.Say("%s That is accepted.", g)
-		}
-		if err = lift(); err == nil {
-			noteRelease(ctx, s, time.Now())
-			if err = markWhatIsDue(ctx, s); err != nil { // a finalize has left that to this command, if it met a fence or ran beside it
-				return fmt.Errorf("the cluster serves, but what is untraced is not all marked, so run picket upgrade finalize: %w", err)
-			}
-		}
-	case len(lost) == 0:
+	if lift == nil && len(lost) == 0 {
 		s.Say("The cluster is not on hold.")
 		return noteEarlierRelease(ctx, s)
 	}
-	if err == nil {
-		s.Say("Released: the cluster serves searches.")
+	return withAwaited(ctx, s, options, func() error {
+		if err := releaseLosses(ctx, s, losses); err != nil || unreleasable != nil {
+			return cmp.Or(err, unreleasable)
+		}
+		return finishRelease(ctx, s, restored, lift)
+	})
+}
+
+// finishRelease takes what prepareRelease has returned.
+func finishRelease(ctx context.Context, s *operator.Session, restored []gap, lift func() error) error {
+	if lift != nil {
+		for _, g := range restored {
+			s.Say("%s That is accepted.", g)
+		}
+		if err := lift(); err != nil {
+			return err
+		}
+		noteRelease(ctx, s, time.Now())
+		if err := markWhatIsDue(ctx, s); err != nil { // a finalize has left that to this command, if it met a fence or ran beside it
+			return fmt.Errorf("the cluster serves, but what is untraced is not all marked, so run picket upgrade finalize: %w", err)
+		}
 	}
-	return err
+	s.Say("Released: the cluster serves searches.")
+	return nil
 }
 
 // prepareRelease returns what a cluster with a hold may lack, and the step that lifts the hold, which is nil if it has none.

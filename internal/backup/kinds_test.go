@@ -72,6 +72,8 @@ var keyKinds = []struct {
 	{"ConfirmedHerePrefix", token.Versions, keys.ConfirmedHerePrefix, clustersOwn},
 	{"UnkeptPrefix LackingPrefix", token.Versions, keys.LackingPrefix, clustersOwn},
 	{"AwaitedPrefix", token.Versions, keys.AwaitedPrefix, clustersOwn},
+	{"ReleasingKey", token.Versions, keys.ReleasingKey, clustersOwn},
+	{"UnprovenPrefix", token.Permissions, keys.UnprovenPrefix, clustersOwn},
 	{"ImportedPrefix", token.Versions, keys.ImportedPrefix, clustersOwn},
 	{"Control ConfirmedKey", token.Versions, keys.ConfirmedKey, clustersOwn},
 	{"PlacementKey", token.Versions, keys.PlacementKey, clustersOwn},

@@ -68,7 +68,7 @@ func belongs(s token.Store, key []byte) bool {
 		keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.RetractionTraceKey, keys.ArchiveClearedKey,
 		keys.DifferedKey,
 	}
-	return !hasAnyPrefix(key, keys.ClosedHerePrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
+	return !hasAnyPrefix(key, keys.ClosedHerePrefix, keys.UnprovenPrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
 func hasAnyPrefix(key []byte, prefixes ...[]byte) bool {

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
@@ -20,8 +19,7 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// A cluster on hold may lack any name, document or version of its gap, and so takes every restriction of one. A permission
-// needs no document, and is written at once. What restricts a document is noted for the release (package awaited).
+// A cluster on hold may lack any document or version of its gap. What restricts one is noted for the release (package awaited).
 
 // mayLackWrites reports whether a store has been restored, or has lost writes, and waits for its release.
 // It asks the other store only in a restored cluster, whose hold is in the permission store.
@@ -34,20 +32,6 @@ func (svc *Service) mayLackWrites(ctx context.Context, of token.Store) (bool, er
 		return false, err
 	}
 	return svc.mayLackWrites(ctx, token.Permissions)
-}
-
-// commitAllowingUnknown follows a refusal, which the store remembers by the request's id. So it has another id, which is the
-// same for every repeat of the request.
-func (w *write) commitAllowingUnknown(
-	ctx context.Context, cmd *wire.PermissionCommand, req *picketv1.WritePermissionsRequest, result *wire.PermissionResult,
-) (_ string, err error) {
-	req = proto.CloneOf(req)
-	req.AllowUnknown = true
-	if cmd.Request, err = req.MarshalVT(); err != nil {
-		return "", err
-	}
-	w.command.RequestId += "\x00unknown"
-	return w.commit(ctx, cmd, result)
 }
 
 // noteIfAwaited follows a request's refusal, and returns what to tell its caller.
@@ -65,15 +49,50 @@ func (svc *Service) noteIfAwaited(ctx context.Context, req writeRequest, refused
 	if err != nil || !isAwaited {
 		return cmp.Or(err, refused)
 	}
-	notes := &wire.RawWrite{}
-	for _, r := range restrictions {
-		notes.Entries = append(notes.Entries, r.Entry())
-	}
-	w := write{Service: svc, store: token.Versions, command: &wire.Command{RequestId: rand.Text(), Author: credential.Of(ctx).Name, Stamp: &wire.Point{}}}
-	if _, err := w.commit(ctx, &wire.VersionCommand{Raw: notes}, &wire.VersionResult{}); err != nil {
+	err = svc.writeNotes(ctx, awaited.Entries(restrictions...))
+	if refusal.ReasonOf(err) == refusal.Conflict {
+		return refusal.New(connect.CodeOf(refused), reason, "%s. %s", refusal.Message(refused), awaited.TooLate)
+	} else if err != nil {
 		return err
 	}
+	if isOnHold, err := svc.mayLackWrites(ctx, token.Versions); err != nil || !isOnHold { // a release has come and gone meanwhile
+		return cmp.Or(err, refused)
+	}
 	return refusal.New(connect.CodeOf(refused), awaited.Noted, "%s. %s", refusal.Message(refused), awaited.Promise)
+}
+
+func (svc *Service) writeNotes(ctx context.Context, entries []*wire.RawWrite_Entry) error {
+	w := write{Service: svc, store: token.Versions, command: &wire.Command{RequestId: rand.Text(), Author: credential.Of(ctx).Name, Stamp: &wire.Point{}}}
+	_, err := w.commit(ctx, &wire.VersionCommand{Raw: &wire.RawWrite{Entries: entries}}, &wire.VersionResult{})
+	return err
+}
+
+// holdIfAwaited follows a put, before it is acknowledged. A legal hold can't wait for the release, since the next load,
+// retraction or purge would erase what it is to keep.
+func (svc *Service) holdIfAwaited(ctx context.Context, documents []*picketv1.Document) error {
+	if m, err := svc.Follower.Mirror(); err == nil && m.Control(token.Permissions, keys.HoldKey) == nil && m.Control(token.Versions, keys.LossKey) == nil {
+		return nil
+	}
+	notes, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{awaited.PrefixOf(awaited.Hold)}})
+	if err != nil {
+		return err
+	}
+	for _, note := range notes {
+		r, err := awaited.Parse(note.Value)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(documents, func(doc *picketv1.Document) bool { return doc.Id == r.Document }) {
+			continue
+		}
+		if _, err = svc.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason}); err == nil {
+			err = svc.writeNotes(ctx, []*wire.RawWrite_Entry{{Key: note.Key, Delete: true}})
+		}
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // a load may have skipped it
+			return refusal.Unavailable(refusal.CatchingUp, "%q is stored, but its legal hold isn't (%s): send it again", r.Document, refusal.Message(err))
+		}
+	}
+	return nil
 }
 
 // lacksAny reports whether the store lacks the document or the version that any of some restrictions names.

@@ -94,9 +94,9 @@ func (svc *Service) similarNames(ctx context.Context, names []string) map[string
 const suggestTimeout = 3 * time.Second
 
 // suggestNames adds to the store's refusal of unknown names those that were probably meant.
-// If there are none, and the cluster is on hold, it returns the unknown names and no error.
-func (svc *Service) suggestNames(ctx context.Context, changes []*picketv1.PermissionChange, refused error) (unknown []string, _ error) {
+func (svc *Service) suggestNames(ctx context.Context, changes []*picketv1.PermissionChange, refused error) error {
 	message := refusal.Message(refused)
+	var unknown []string
 	for _, change := range changes {
 		for _, name := range append(permissions.Restricted(change), change.GetAdd().GetSubject()) {
 			if name != "" && strings.Contains(message, strconv.Quote(name)) && !slices.Contains(unknown, name) {
@@ -113,10 +113,5 @@ func (svc *Service) suggestNames(ctx context.Context, changes []*picketv1.Permis
 			hints = append(hints, keys.Suggestion(name, meant))
 		}
 	}
-	if len(hints) == 0 {
-		if isOnHold, err := svc.mayLackWrites(ctx, token.Permissions); isOnHold || err != nil {
-			return unknown, err
-		}
-	}
-	return nil, refusal.New(connect.CodeNotFound, refusal.Unknown, "%s", strings.Join(append([]string{message}, hints...), "; "))
+	return refusal.New(connect.CodeNotFound, refusal.Unknown, "%s", strings.Join(append([]string{message}, hints...), "; "))
 }

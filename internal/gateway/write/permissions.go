@@ -56,16 +56,12 @@ func (svc *Service) writePermissions(
 	}
 	var result wire.PermissionResult
 	saved, err := w.commit(ctx, cmd, &result)
-	var unknown []string
 	if refusal.ReasonOf(err) == refusal.Unknown {
-		if unknown, err = svc.suggestNames(ctx, req.Changes, err); err == nil {
-			saved, err = w.commitAllowingUnknown(ctx, cmd, req, &result)
-		}
-	}
-	if err != nil {
+		return nil, svc.suggestNames(ctx, req.Changes, err)
+	} else if err != nil {
 		return nil, err
 	}
-	resp := &picketv1.WritePermissionsResponse{Token: saved, Changed: result.Changed, UnknownNames: unknown}
+	resp := &picketv1.WritePermissionsResponse{Token: saved, Changed: result.Changed}
 	return resp, resp.UnmarshalVT(result.Details)
 }
 

@@ -59,6 +59,9 @@ func (svc *Service) PutDocuments(ctx context.Context, req *picketv1.PutDocuments
 		return svc.tryPut(ctx, moves, embedder, replanned)
 	})
 	embedder.leave(ctx, req, err)
+	if err == nil {
+		return resp, svc.holdIfAwaited(ctx, req.Documents)
+	}
 	return resp, moves.explain(err)
 }
 

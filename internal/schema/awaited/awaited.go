@@ -23,6 +23,9 @@ const Noted refusal.Reason = "NOTED"
 // Promise tells an operator what becomes of a restriction that has been noted.
 const Promise = "The cluster is on hold, so this is noted: run your loads, and picket release repeats it."
 
+// TooLate says why a restriction couldn't be noted.
+const TooLate = "Nothing is noted, since picket release is running, or was interrupted: run this again once that has ended."
+
 // A Kind is the command that made a restriction.
 type Kind string
 
@@ -53,18 +56,30 @@ type Restriction struct {
 	Where   []string `json:"where,omitempty"`
 	Also    []string `json:"also,omitempty"`
 	Spare   []string `json:"spare,omitempty"`
-	// Matched says that a selection has retracted something already, and so is no misspelling.
-	Matched bool `json:"matched,omitempty"`
+	// Matched is a document that a selection has retracted already, if there is one.
+	Matched string `json:"matched,omitempty"`
 }
 
 // Entry notes the restriction. The same one always has the same key.
 func (r Restriction) Entry() *wire.RawWrite_Entry {
 	value, _ := json.Marshal(r) // strings, numbers and the API's times always encode
-	r.Matched = false
+	r.Matched = ""
 	name, _ := json.Marshal(r)
 	sum := sha256.Sum256(name)
-	key := fmt.Appendf(nil, "%s%x", keys.AwaitedPrefix, sum[:16])
+	key := fmt.Appendf(nil, "%s%x", PrefixOf(r.Kind), sum[:16])
 	return &wire.RawWrite_Entry{Key: key, Value: value, OpensNothing: true, ClosesNothing: true}
+}
+
+// PrefixOf begins the keys of one kind's notes.
+func PrefixOf(kind Kind) []byte { return keys.Under(keys.AwaitedPrefix, string(kind)+"/") }
+
+// Entries notes some restrictions, in a write that fails if a release has begun, which would miss them.
+func Entries(restrictions ...Restriction) []*wire.RawWrite_Entry {
+	entries := []*wire.RawWrite_Entry{{Key: keys.ReleasingKey, Expected: []byte{}, Delete: true}}
+	for _, r := range restrictions {
+		entries = append(entries, r.Entry())
+	}
+	return entries
 }
 
 // Parse reads the value of an Entry.

@@ -40,6 +40,13 @@ var (
 // AwaitedPrefix begins the version store's notes of restrictions that wait for a release. Package awaited has their format.
 var AwaitedPrefix = Derived.Key("awaited 1/")
 
+// ReleasingKey exists in the version store while picket release repeats those. Nothing is noted meanwhile.
+var ReleasingKey = Control.Key("releasing")
+
+// UnprovenPrefix and a name exist in the permission store if that was restricted during a hold, and nothing else has named it yet.
+// The prefix is a key itself while there may be any.
+var UnprovenPrefix = Derived.Key("Unproven1/")
+
 // ClosedHerePrefix and a fact's key exist in the permission store of a restored cluster, once a person has closed that again.
 var ClosedHerePrefix = Derived.Key("Closed/")
 

@@ -28,7 +28,7 @@ func (s *slot) decideClearance(e edit) {
 	}
 	confirms := e.byHand() && !s.protocol3 // as a lowering does: a restore may have lost the feed's higher one
 	switch want, have := e.strength(), s.strength(); {
-	case want < have, want == have && confirms:
+	case want < have, want == have && confirms, e.lowersLost:
 		s.close(e)
 		s.setClearance(e)
 		if s.isLacking(e.source) {

@@ -42,6 +42,8 @@ type edit struct {
 	authoritative bool
 	// mayUndoLostMove makes a person's placement count as a move, even to where the object is.
 	mayUndoLostMove bool
+	// lowersLost makes a person's clearance a lowering, of a higher one that the store may have lost.
+	lowersLost bool
 	// mayRejoinForWalls lets a membership that is held back be walls-only meanwhile, if a catch-up has marked its request.
 	mayRejoinForWalls bool
 	// findsOnlyKept says that the slot is a membership which was only kept, so that its member has left.

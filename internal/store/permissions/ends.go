@@ -23,6 +23,8 @@ func (w *writer) applyWithEnd(change *picketv1.PermissionChange) (changed bool) 
 	}
 	if w.departures == nil {
 		changed = w.applyNotingBarePin(change) || changed
+	} else if inGap, isApplied := w.applyInGap(change); isApplied {
+		changed = inGap || changed
 	} else {
 		changed = w.apply(change) || changed
 	}

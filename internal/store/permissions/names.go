@@ -89,7 +89,7 @@ func (w *writer) checkNames(change *picketv1.PermissionChange) {
 
 func (w *writer) refuseUnknown() error {
 	if len(w.unproven) == 0 {
-		return errUnknown(w.unknown)
+		return w.refuseOrNoteUnknown(w.unknown)
 	}
 	introduced := map[string]bool{}
 	for _, change := range w.req.Changes {
@@ -103,7 +103,7 @@ func (w *writer) refuseUnknown() error {
 			w.unknown = append(w.unknown, name)
 		}
 	}
-	return errUnknown(w.unknown)
+	return w.refuseOrNoteUnknown(w.unknown)
 }
 
 // errUnknown returns nil if there are no names.

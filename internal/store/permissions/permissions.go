@@ -193,6 +193,7 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	for _, a := range arrivals {
 		result.Changed[a.change] = w.closeArrival(a) || result.Changed[a.change]
 	}
+	w.proveNames()
 	w.noteNamedMoves()
 	w.notePartialGuesses()
 	w.restrictHeldMoves()
@@ -308,6 +309,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 	e.complete, e.clock, e.relayed = w.req.Complete, w.lackClock, change.Relayed
 	e.exported, e.exportedFrom = w.req.Exported && source == w.req.Source, change.ExportedFrom
 	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
+	e.lowersLost = before.fact.Relation == keys.Level && !before.fact.Restricts() && w.repeatsGap(source)
 	e.findsOnlyKept = w.isOnlyKept(before)
 	e.lift = w.req.Lift && (!before.isClosedBy(e) || w.endsKeptMembership(before, e))
 	return e
