@@ -130,6 +130,51 @@ func TestANotedHoldAndExpiryBindTheLoadsThatFollow(t *testing.T) {
 	s.sees("ana", "offer", false)
 }
 
+// In the gap a letter was retracted, corrected and reinstated, and an offer's expiry was set and lifted.
+func TestANoteUndoesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	c, s := heldSinceMonday(t)
+	mustRun(t, "retract", "--dir", c.Dir, "letter")
+	mustRun(t, "expire", "--dir", c.Dir, "offer", "--at", "2001-01-01T00:00:00Z")
+	s.share("ana", doc("letter", "wrong"), doc("offer", "offer"))
+	s.retract("letter")
+	s.put(with(doc("letter", "corrected"), func(d *pb.Document) { d.Reinstate = true }))
+	mustRun(t, "expire", "--dir", c.Dir, "offer", "--never")
+	serveAgain(t, c)
+	require.Equal(t, []string{"corrected", "notice", "offer", "old letter"}, s.texts("ana"))
+}
+
+func TestANoteLeavesACatchUpWhole(t *testing.T) {
+	t.Parallel()
+	old, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	monday := filepath.Join(t.TempDir(), "monday")
+	s.share("ana", doc("notice", "notice"))
+	mustRun(t, "backup", "--dir", old.Dir, monday)
+	s.share("ana", doc("letter", "letter"), doc("report", "report"))
+	old.Stop(old.All()...)
+	c, s := restoredFrom(t, monday)
+	mustRun(t, "retract", "--dir", c.Dir, "letter")
+	mustRun(t, "catch-up", "--dir", c.Dir, filepath.Join(old.Dir, "data"))
+	serveAgain(t, c)
+	require.Equal(t, []string{"notice", "report"}, s.texts("ana"))
+}
+
+// The last release's command can still lift this cluster's hold, and would repeat no note.
+func TestNothingIsNotedBeforeTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	behind := rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)}
+	old, s := startSite(t, behind)
+	monday := filepath.Join(t.TempDir(), "monday")
+	s.share("ana", doc("notice", "notice"))
+	mustRun(t, "backup", "--dir", old.Dir, monday)
+	c := rig.Start(t, behind)
+	mustRun(t, "restore", "--dir", c.Dir, monday)
+	for _, what := range []string{"letter", "--folder=claim-7"} {
+		_, err := rig.Run(t, "retract", "--dir", c.Dir, what)
+		require.ErrorContains(t, err, awaited.Unfinalized)
+	}
+}
+
 func TestNothingIsNotedOnceAReleaseHasBegun(t *testing.T) {
 	t.Parallel()
 	c, _ := heldSinceMonday(t)

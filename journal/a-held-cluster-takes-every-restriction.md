@@ -33,7 +33,7 @@ I first meant to count it as settled by any later retraction of that document. B
 
 ## What a second reader broke
 
-A model that tested the first version found six bugs in 7 minutes. Each has a test.
+A model that tested the first version found ten bugs in a quarter of an hour. Each has a test.
 
 | bug | mend |
 | --- | --- |
@@ -43,6 +43,10 @@ A model that tested the first version found six bugs in 7 minutes. Each has a te
 | A noted hold kept nothing until the release, so a second load erased the version | A put on hold applies it before it is acknowledged |
 | An expiry equal to the feed's was skipped, and so never became the person's | The earlier of the two dates is always written |
 | A repeated lowering of a joiner's clearance was a raise here, and made no pin. A repeated removal from a group kept no wall | On hold they are taken as if the store had had the row |
+| A note undid a later reinstatement | A restriction that is applied settles the notes of its kind and document |
+| A note counted as a write, so a catch-up brought no documents | It counts as a setting |
+| The last release's command lifted the hold and knew no notes | Nothing is noted before `finalize`, and the refusal says to repeat it after the loads |
+| A suspension under a name that SCIM gave in the gap reached nobody, since a hold refuses SCIM's renames | The release now waits for the name. The rename is still refused |
 
 Left: a group or a thing that is taken out of another keeps only the walls that this cluster has at that time. A folder that is renamed in the gap is noticed by one document that its retraction had matched.
 

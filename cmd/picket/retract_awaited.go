@@ -34,7 +34,7 @@ func mayBeNoted(cmd *cobra.Command) *cobra.Command {
 
 // noteIfOnHold retracts what a cluster on hold has of the selection, and has the release retract what loads bring until then.
 func (s *retractionSelection) noteIfOnHold(
-	cmd *cobra.Command, c *client.Client, dir string, options *picketv1.RetractDocumentsRequest,
+	cmd *cobra.Command, c *client.Client, dir string, options *picketv1.RetractDocumentsRequest, asJSON bool,
 ) (isNoted bool, _ error) {
 	req, err := s.request()
 	if err != nil {
@@ -54,9 +54,9 @@ func (s *retractionSelection) noteIfOnHold(
 	defer session.Close()
 	for _, r := range s.restrictions(options) {
 		one := selectionOf(r)
-		err := one.retractNow(cmd, c, options, false)
+		err := one.retractNow(cmd, c, options, asJSON)
 		r.Matched = one.first
-		if matchesNothing(err) {
+		if matchesNothing(err) || refusal.ReasonOf(err) == awaited.Noted {
 			err = nil
 		}
 		if err := errors.Join(err, backup.NoteAwaited(cmd.Context(), session, r)); err != nil {

@@ -250,7 +250,7 @@ func (s *retractionSelection) retract(
 		return err
 	}
 	if !s.preview {
-		if isNoted, err := s.noteIfOnHold(cmd, c, target.dir, options); isNoted || err != nil {
+		if isNoted, err := s.noteIfOnHold(cmd, c, target.dir, options, asJSON); isNoted || err != nil {
 			return err
 		}
 	}

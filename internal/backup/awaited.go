@@ -26,6 +26,9 @@ import (
 
 // NoteAwaited leaves a restriction for the release to repeat.
 func NoteAwaited(ctx context.Context, s *operator.Session, r awaited.Restriction) error {
+	if earliest, _, err := s.Protocols(ctx); err != nil || earliest < wire.MendsProtocol {
+		return cmp.Or(err, errors.New(awaited.Unfinalized))
+	}
 	if earlier, err := readRecord(ctx, s, token.Versions, r.Entry().Key); err != nil {
 		return err
 	} else if earlier != "" && r.Matched == "" { // an earlier run may have retracted all that matched

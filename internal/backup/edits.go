@@ -66,9 +66,10 @@ func isClients(change *wire.Change, nodes []string) bool {
 	return !isAnnouncement && !isListed && !isSetting(change) && change.Author != upgrade.Author && !slices.Contains(nodes, change.Author)
 }
 
-// settingPrefixes begin the records that an operator's settings and rotations write, and that no replay takes away.
+// settingPrefixes begin the records that an operator's settings, rotations and notes for the release write, and that no replay takes away.
 var settingPrefixes = [][]byte{
 	keys.RetentionKey, keys.SlowSearchKey, keys.LoggedTextKey, keys.AdminKeysKey, keys.EndedAdminKeysPrefix, keyring.ListKey,
+	keys.AwaitedPrefix, keys.ReleasingKey,
 }
 
 func isSetting(change *wire.Change) bool {

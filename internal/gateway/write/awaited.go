@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/schema/awaited"
@@ -34,20 +35,60 @@ func (svc *Service) mayLackWrites(ctx context.Context, of token.Store) (bool, er
 	return svc.mayLackWrites(ctx, token.Permissions)
 }
 
-// noteIfAwaited follows a request's refusal, and returns what to tell its caller.
+// mayHaveNotes spares a cluster that serves all reads of them. A gateway hears of a hold before an operator can.
+func (svc *Service) mayHaveNotes() bool {
+	m, err := svc.Follower.Mirror()
+	return err == nil && (m.Control(token.Permissions, keys.HoldKey) != nil || m.Control(token.Versions, keys.LossKey) != nil)
+}
+
+// settleNotes follows a request that has been applied. That is the later word, so no note of its kind may undo what follows it.
+// A note that stays only closes more, so a failure here doesn't fail the request.
+func (svc *Service) settleNotes(ctx context.Context, req writeRequest) {
+	if !svc.mayHaveNotes() {
+		return
+	}
+	read := &wire.GetRequest{}
+	for _, r := range restrictionsIn(req) {
+		if len(r.Chunks) == 0 {
+			read.Prefixes = append(read.Prefixes, r.Prefix())
+		}
+	}
+	notes, err := svc.GetLatest(ctx, token.Versions, read)
+	var settled []*wire.RawWrite_Entry
+	for _, note := range notes {
+		settled = append(settled, &wire.RawWrite_Entry{Key: note.Key, Delete: true})
+	}
+	if len(settled) > 0 {
+		err = svc.writeNotes(ctx, settled)
+	}
+	if err != nil {
+		svc.Log.Warn("the release will repeat a restriction that has been applied", "cause", err)
+	}
+}
+
+// noteIfAwaited follows a request, given its refusal if it had one, and returns what to tell its caller.
 // A catch-up keeps what was refused in its own list.
 func (svc *Service) noteIfAwaited(ctx context.Context, req writeRequest, refused error) error {
-	reason := refusal.ReasonOf(refused)
-	if reason != refusal.Unknown && reason != refusal.Conflict || strings.HasPrefix(req.GetRequestId(), keys.CatchUpRequest) {
+	if strings.HasPrefix(req.GetRequestId(), keys.CatchUpRequest) {
 		return refused
 	}
-	restrictions := restrictionsIn(req)
+	if refused == nil {
+		svc.settleNotes(ctx, req)
+	}
+	reason := refusal.ReasonOf(refused)
+	if reason != refusal.Unknown && reason != refusal.Conflict {
+		return refused
+	}
+	restrictions := slices.DeleteFunc(restrictionsIn(req), func(r awaited.Restriction) bool { return r.Kind == awaited.Expiry && r.Expires.IsZero() })
 	isAwaited, err := svc.mayLackWrites(ctx, token.Versions)
 	if isAwaited {
 		isAwaited, err = svc.lacksAny(ctx, restrictions)
 	}
 	if err != nil || !isAwaited {
 		return cmp.Or(err, refused)
+	}
+	if !protocol.InForce(wire.MendsProtocol) {
+		return refusal.New(connect.CodeOf(refused), reason, "%s. %s", refusal.Message(refused), awaited.Unfinalized)
 	}
 	err = svc.writeNotes(ctx, awaited.Entries(restrictions...))
 	if refusal.ReasonOf(err) == refusal.Conflict {
@@ -70,7 +111,7 @@ func (svc *Service) writeNotes(ctx context.Context, entries []*wire.RawWrite_Ent
 // holdIfAwaited follows a put, before it is acknowledged. A legal hold can't wait for the release, since the next load,
 // retraction or purge would erase what it is to keep.
 func (svc *Service) holdIfAwaited(ctx context.Context, documents []*picketv1.Document) error {
-	if m, err := svc.Follower.Mirror(); err == nil && m.Control(token.Permissions, keys.HoldKey) == nil && m.Control(token.Versions, keys.LossKey) == nil {
+	if _, err := svc.Follower.Mirror(); err == nil && !svc.mayHaveNotes() {
 		return nil
 	}
 	notes, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{awaited.PrefixOf(awaited.Hold)}})
@@ -85,9 +126,7 @@ func (svc *Service) holdIfAwaited(ctx context.Context, documents []*picketv1.Doc
 		if !slices.ContainsFunc(documents, func(doc *picketv1.Document) bool { return doc.Id == r.Document }) {
 			continue
 		}
-		if _, err = svc.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason}); err == nil {
-			err = svc.writeNotes(ctx, []*wire.RawWrite_Entry{{Key: note.Key, Delete: true}})
-		}
+		_, err = svc.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason})
 		if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // a load may have skipped it
 			return refusal.Unavailable(refusal.CatchingUp, "%q is stored, but its legal hold isn't (%s): send it again", r.Document, refusal.Message(err))
 		}
@@ -131,11 +170,12 @@ func restrictionsIn(req writeRequest) (all []awaited.Restriction) {
 			})
 		}
 	case *picketv1.SetExpiryRequest:
-		if req.ExpiresAt == nil {
-			return nil
+		r := awaited.Restriction{Kind: awaited.Expiry}
+		if req.ExpiresAt != nil {
+			r.Expires = req.ExpiresAt.AsTime()
 		}
-		for _, id := range req.DocumentIds {
-			all = append(all, awaited.Restriction{Kind: awaited.Expiry, Document: id, Expires: req.ExpiresAt.AsTime()})
+		for _, r.Document = range req.DocumentIds {
+			all = append(all, r)
 		}
 	case *picketv1.HoldRequest:
 		all = append(all, awaited.Restriction{Kind: awaited.Hold, Document: req.DocumentId, Reason: req.Reason})

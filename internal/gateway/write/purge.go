@@ -59,8 +59,9 @@ func (svc *Service) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*pic
 		record.RepeatsHistory, record.RepeatsRevision = old.History, old.Revision
 	}
 	var result wire.VersionResult
-	if _, err := w.commit(ctx, cmd, &result); err != nil {
-		return nil, svc.noteIfAwaited(ctx, req, err)
+	_, err = w.commit(ctx, cmd, &result)
+	if err = svc.noteIfAwaited(ctx, req, err); err != nil {
+		return nil, err
 	}
 	return svc.receipt(ctx, id, result.Purge, result.Purge != nil)
 }

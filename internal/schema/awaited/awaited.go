@@ -26,6 +26,9 @@ const Promise = "The cluster is on hold, so this is noted: run your loads, and p
 // TooLate says why a restriction couldn't be noted.
 const TooLate = "Nothing is noted, since picket release is running, or was interrupted: run this again once that has ended."
 
+// Unfinalized says why nothing is noted while the last release's command, which knows no notes, can still lift the hold.
+const Unfinalized = "The cluster is on hold, and notes nothing until picket upgrade finalize: run your loads, and then this again."
+
 // A Kind is the command that made a restriction.
 type Kind string
 
@@ -66,12 +69,15 @@ func (r Restriction) Entry() *wire.RawWrite_Entry {
 	r.Matched = ""
 	name, _ := json.Marshal(r)
 	sum := sha256.Sum256(name)
-	key := fmt.Appendf(nil, "%s%x", PrefixOf(r.Kind), sum[:16])
+	key := fmt.Appendf(nil, "%s%x", r.Prefix(), sum[:16])
 	return &wire.RawWrite_Entry{Key: key, Value: value, OpensNothing: true, ClosesNothing: true}
 }
 
 // PrefixOf begins the keys of one kind's notes.
 func PrefixOf(kind Kind) []byte { return keys.Under(keys.AwaitedPrefix, string(kind)+"/") }
+
+// Prefix begins the keys of the notes of the same kind and document.
+func (r Restriction) Prefix() []byte { return fmt.Appendf(PrefixOf(r.Kind), "%s\x00", r.Document) }
 
 // Entries notes some restrictions, in a write that fails if a release has begun, which would miss them.
 func Entries(restrictions ...Restriction) []*wire.RawWrite_Entry {
