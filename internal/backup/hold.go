@@ -104,6 +104,9 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 		}
 	}
 	if lift == nil && len(lost) == 0 {
+		if err := releaseLosses(ctx, s, losses); err != nil { // the index may have yet to be compared
+			return err
+		}
 		s.Say("The cluster is not on hold.")
 		return noteEarlierRelease(ctx, s)
 	}
