@@ -159,6 +159,8 @@ type Stale struct {
 	Cut bool
 	// Outdated says that the file is only dated before a Partial.
 	Outdated bool
+	// Replaced says that the file has the content of a replaced one, and that its date is no sign against it.
+	Replaced bool
 	Why      string
 }
 
@@ -196,17 +198,19 @@ func (h History) judgeByFullLoads(load Load, now time.Time) (stale []Stale) {
 		if why == "" && file.Damaged {
 			why = h.whyReplaced(file.Digest.damaged(), now)
 		}
-		if date := load.DateOf(file, now); date.Before(h.Newest) {
+		date := load.DateOf(file, now)
+		if date.Before(h.Newest) {
 			why = fmt.Sprintf("it is dated %s, and its source has loaded one of %s", Show(date), Show(h.Newest))
 		}
 		if why != "" {
-			stale = append(stale, Stale{File: file.Name, Amended: slices.Contains(h.Whole, file.Digest), Why: why})
+			stale = append(stale, Stale{File: file.Name, Amended: slices.Contains(h.Whole, file.Digest), Why: why,
+				Replaced: date.After(h.Newest) && !date.Before(h.Partial.Date)})
 		} else if why := h.whyCut(file, load, now); why != "" {
 			stale = append(stale, Stale{File: file.Name, Cut: true, Why: why})
 		}
 	}
 	if why := h.whyReplaced(load.Digest, now); why != "" && len(load.Files) > 1 {
-		stale = append(stale, Stale{Amended: slices.Contains(h.Whole, load.Digest), Why: why})
+		stale = append(stale, Stale{Amended: slices.Contains(h.Whole, load.Digest), Replaced: true, Why: why})
 	}
 	return stale
 }

@@ -65,16 +65,12 @@ func (d *deletedLines) unknownError() error {
 // A deletion is written even if the id is out of service already, since that may be only until a question is answered.
 func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 	oldIDs, lines, moved := &tree.Plan{}, l.input.deleted.byID, map[string]bool{}
-	takers := map[string]map[string]bool{} // by old id, those that the input moves it to
-	for to, givers := range l.input.movedFrom {
-		for _, id := range givers {
-			if takers[id] == nil {
-				takers[id] = map[string]bool{}
-			}
-			takers[id][to] = true
-		}
-	}
+	takers := l.input.takers()
 	var unknown, left []string
+	isCurrent, err := l.deletedSinceMoves(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(lines)), batchItems) {
 		stored, err := patiently(ctx, l.cluster.DescribeDocuments, &picketv1.DescribeDocumentsRequest{DocumentIds: ids, Moves: true})
 		if err != nil {
@@ -89,7 +85,8 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		req, known := &picketv1.RetractDocumentsRequest{RequestId: keys.FeedRequestID(l.sourceName(), rand.Text())}, map[string]bool{}
 		for _, doc := range stored.GetDocuments() {
 			id, isServed := doc.GetId(), !doc.GetRetracted() && !doc.GetWithdrawn()
-			moved[id] = moved[id] || feedmoves.StandingIn(doc).HasEnded() || len(takers[id]) > 0
+			moved[id] = (moved[id] || feedmoves.StandingIn(doc).HasEnded()) && !isCurrent[id] || len(takers[id]) > 0
+			isServed = isServed || isCurrent[id]
 			switch known[id] = doc.GetVersion() > 0; {
 			case !known[id]:
 				continue
@@ -120,6 +117,51 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 	}
 	l.warn("these deleted ids have moved, and their documents are still served under the new ids", left)
 	return oldIDs, l.deleteUnknown(ctx, unknown)
+}
+
+// takers returns, by old id, the ids that the input moves it to.
+func (in *input) takers() map[string]map[string]bool {
+	takers := map[string]map[string]bool{}
+	for to, givers := range in.movedFrom {
+		for _, id := range givers {
+			if takers[id] == nil {
+				takers[id] = map[string]bool{}
+			}
+			takers[id][to] = true
+		}
+	}
+	return takers
+}
+
+// deletedSinceMoves returns the ended ids whose deletions are about their documents, and are not just the other half of a move.
+// Such a one has a higher source_version than each served id that has all of its text, and the input gives none of those.
+func (l *loader) deletedSinceMoves(ctx context.Context) (map[string]bool, error) {
+	numbered := map[string]bool{}
+	for id, line := range l.input.deleted.byID {
+		if line.SourceVersion != nil {
+			numbered[id] = true
+		}
+	}
+	records, moves, err := feedmoves.Describe(numbered, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+		return patiently(ctx, l.cluster.DescribeDocuments, req)
+	})
+	if err != nil || len(moves) == 0 {
+		return nil, err
+	}
+	isCurrent, isGiven, graph := map[string]bool{}, map[string]bool{}, feedmoves.Graph(feedmoves.NewLoad(nil, records, moves).MovesFrom)
+	for _, id := range l.input.ids {
+		isGiven[id] = true
+	}
+	for id := range numbered {
+		served := slices.DeleteFunc(graph.StandsFor(id, feedmoves.StandingIn(records[id])), func(a feedmoves.Arrival) bool {
+			return records[a.To] == nil || records[a.To].GetRetracted()
+		})
+		isCurrent[id] = len(served) > 0 && !slices.ContainsFunc(served, func(a feedmoves.Arrival) bool {
+			version := records[a.To].SourceVersion
+			return !a.IsWhole || isGiven[a.To] || version == nil || *version >= *l.input.deleted.byID[id].SourceVersion
+		})
+	}
+	return isCurrent, nil
 }
 
 // deleteUnknown retracts ids that have no document, if those are allowed, in case their lines are still to come.

@@ -47,6 +47,8 @@ type loader struct {
 
 	mu     sync.Mutex
 	report Report
+	// someAdded has the first documents that were added, as objects.
+	someAdded []string
 	// unpatched has the files whose facts couldn't be brought up to date.
 	unpatched     []string
 	whyUnpatched  string
@@ -286,6 +288,9 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 		switch written := len(e.doc.GetChunks()) - len(held); {
 		case kind == picketv1.LoadOutcome_KIND_ADDED:
 			l.report.Added++
+			if len(l.someAdded) < batchItems {
+				l.someAdded = append(l.someAdded, "doc:"+e.doc.GetId())
+			}
 			l.report.Chunks += written
 		case kind == picketv1.LoadOutcome_KIND_REPLACED:
 			l.report.Replaced++

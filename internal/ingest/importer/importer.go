@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/age"
 	"larkmoor.example/picket/internal/ingest/convert"
 	"larkmoor.example/picket/internal/ingest/rules"
@@ -79,6 +80,8 @@ type Report struct {
 	Unchanged int `json:"unchanged"`
 	Outdated  int `json:"outdated"`
 	Retracted int `json:"retracted"`
+	// Unseen names an added document that has no viewer, if one was found.
+	Unseen string `json:"-"`
 	// Patched counts the unchanged files whose name, date or link has been brought up to date.
 	Patched int `json:"patched,omitempty"`
 	// Lacking has the sorted ids that are withdrawn, since a full export lacks them or their lines have no text.
@@ -132,7 +135,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if l.export != nil && l.export.isDryRun {
 		return &l.report, err
 	} else if err != nil {
-		if l.isBeyondKey(err) && l.plannedMoves != nil {
+		if (l.isBeyondKey(err) || refusal.ReasonOf(err) == refusal.EmbeddingFailed) && l.plannedMoves != nil {
 			err = errors.Join(err, l.shortenExpiries(ctx))
 		}
 		return nil, l.explain(err)
@@ -142,6 +145,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	l.report.PermissionsChanged = l.changed
 	l.warn("these files keep their earlier name, date and link until the next import ("+l.whyUnpatched+")", l.unpatched)
 	l.warnOfOldEditions()
+	l.findUnseen(ctx)
 	if err := l.countQuestions(ctx); err != nil {
 		return nil, l.explain(err)
 	}
@@ -248,7 +252,7 @@ func onlyRestricted(err error) bool {
 	_, misspelt := errors.AsType[*MisspeltError](err)
 	_, stale := errors.AsType[*age.Error](err)
 	_, unread := errors.AsType[*UnreadError](err)
-	return errors.Is(err, errMovesRefused) || misspelt || stale || unread
+	return errors.Is(err, errMovesRefused) || errors.Is(err, errOnlyStated) || misspelt || stale || unread
 }
 
 // explain says where a failed run leaves the cluster.

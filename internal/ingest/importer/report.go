@@ -32,8 +32,8 @@ func (r *Report) String() string {
 	if r.Patched > 0 {
 		fmt.Fprintf(&text, "Unchanged files whose metadata was patched: %d.\n", r.Patched)
 	}
-	if r.Added > 0 && r.Permissions == 0 {
-		text.WriteString("Nobody sees a document until it, or a folder above it, has a viewer.\n")
+	if r.Unseen != "" {
+		fmt.Fprintf(&text, "Nobody sees a document until it, or a folder above it, has a viewer. %q has none.\n", r.Unseen)
 	}
 	return text.String() + describeQuestions(r.Questions) + describeHeld(r.HeldDocuments) + r.Held.String()
 }

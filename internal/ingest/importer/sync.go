@@ -138,11 +138,13 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		report.Departures = describeDepartures(s.ownDepartures(files))
 		return report, nil
 	case refusal != nil:
-		return nil, errors.Join(badRows, refusal, errUnwritten(stale))
+		return nil, errors.Join(badRows, refusal, errStale(stale), s.closeStated(ctx, files, diff))
 	}
 	switch err := s.giveDepartures(ctx, files); {
 	case err != nil:
 		return nil, err
+	case len(stale) > 0 && load.Whole && onlyReturns(stale, diff):
+		return s.syncReturned(ctx, files, diff, warnings)
 	case len(stale) > 0:
 		return nil, errors.Join(badRows, s.closeOnly(ctx, files, diff, stale))
 	case badRows != nil && len(problems)+len(diff.Restrictions()) == 0: // so the last file isn't stale once it is mended
@@ -173,6 +175,29 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		return nil, err
 	}
 	report := &SyncReport{Changed: s.changed - s.removed, Removed: s.removed, Shared: diff.Shared, Warnings: append(warnings, warnOfConnectors(files)...)}
+	if report.Held, err = s.listHeld(ctx, HeldFilter{Sources: []string{s.sourceName()}}); err != nil {
+		return nil, err
+	}
+	return report, s.await(ctx, s.permissionToken)
+}
+
+// onlyReturns reports whether files are stale only for having rows that were replaced, and ask for nothing but removals.
+// So does the honest export of a source whose latest joiner has left.
+func onlyReturns(stale []age.Stale, diff *rules.Diff) bool {
+	return diff.Repeats("") && !slices.ContainsFunc(stale, func(s age.Stale) bool { return !s.Replaced })
+}
+
+// syncReturned brings a source in step with such files. They replace no file in its note, so if they are old after all, the
+// current ones put back what they have removed.
+func (s *session) syncReturned(ctx context.Context, files *rules.Set, diff *rules.Diff, warnings []string) (_ *SyncReport, err error) {
+	s.endsPins, s.complete, s.reclaims = false, false, false
+	if err := s.applyClosings(ctx, files, diff, diff.Closings()); err != nil {
+		return nil, err
+	}
+	report := &SyncReport{Changed: s.changed - s.removed, Removed: s.removed, Shared: diff.Shared, Warnings: warnings}
+	if s.changed > 0 {
+		report.Warnings = append(warnings, "These files have the rows of earlier ones; if they are not today's, sync those again")
+	}
 	if report.Held, err = s.listHeld(ctx, HeldFilter{Sources: []string{s.sourceName()}}); err != nil {
 		return nil, err
 	}
@@ -255,12 +280,24 @@ func (s *session) compareRows(
 	return diff, malformed, err
 }
 
-// errUnwritten returns nil if no file is stale.
-func errUnwritten(stale []age.Stale) error {
+// errOnlyStated ends a sync whose files lack too much to be believed.
+var errOnlyStated = errors.New("nothing was granted, and no row was removed for its absence")
+
+// closeStated applies the closings that such files state, since no cut can have made those up.
+func (s *session) closeStated(ctx context.Context, files *rules.Set, diff *rules.Diff) error {
+	s.endsPins, s.complete, s.reclaims, s.authoritative = false, false, false, false
+	if err := s.applyClosings(ctx, files, diff, diff.StatedClosings()); err != nil || s.changed == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; stated restrictions applied: %d", errOnlyStated, s.changed)
+}
+
+// errStale returns nil if no file is stale.
+func errStale(stale []age.Stale) error {
 	if len(stale) == 0 {
 		return nil
 	}
-	return &age.Error{Stale: stale, Outcome: "Nothing was written."}
+	return &age.Error{Stale: stale, Outcome: "Nothing was granted."}
 }
 
 // errMalformed returns nil if there are no bad rows.

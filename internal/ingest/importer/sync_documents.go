@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -86,7 +89,8 @@ func (s spools) add(ctx context.Context, name string, from io.Reader) error {
 	}
 }
 
-// holdsDocuments reports whether a sync's files have documents, and not rules. Empty ones have what their source has had.
+// holdsDocuments reports whether a sync's files have documents, and not rules. An empty one goes by its name, or else by what
+// its source has had.
 func (s *session) holdsDocuments(ctx context.Context, names []string, copies spools) (bool, error) {
 	var documents, rules []string
 	for _, name := range names {
@@ -101,7 +105,7 @@ func (s *session) holdsDocuments(ctx context.Context, names []string, copies spo
 		}
 		if kind == jsonLines || kind == parquetTable {
 			documents = append(documents, name)
-		} else if info.Size() > 0 {
+		} else if info.Size() > 0 || slices.Contains([]string{".csv", ".tsv", ".txt"}, strings.ToLower(filepath.Ext(name))) {
 			rules = append(rules, name)
 		}
 	}
@@ -113,7 +117,14 @@ func (s *session) holdsDocuments(ctx context.Context, names []string, copies spo
 		return len(documents) > 0, nil
 	}
 	_, roster, _ := s.readRosterPage(ctx, "0") // a key for permissions alone may not ask
-	return len(roster) > 0, nil
+	if len(roster) == 0 {
+		return false, nil
+	}
+	if current, err := s.readPermissions(ctx, onlyNotes); err == nil && len(current.Notes[s.sourceName()]) > 0 { // nor one for documents alone this
+		return false, fmt.Errorf("%s is empty, and the source %q has both permissions and documents; to remove all of either, "+
+			"sync an empty file that is named .csv or .jsonl", names[0], s.sourceName())
+	}
+	return true, nil
 }
 
 // syncDocuments imports a full export, and withdraws the documents of its source that it lacks.

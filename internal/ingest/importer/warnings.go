@@ -1,9 +1,12 @@
 package importer
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"strings"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -13,6 +16,32 @@ import (
 func (l *loader) warn(text string, ids []string) {
 	if len(ids) > 0 {
 		l.report.Warnings = append(l.report.Warnings, text+": "+some(ids, len(ids)))
+	}
+}
+
+// findUnseen looks for an added document without a viewer, after a load that had no permissions. It is only a hint, so it
+// finds none if the key may not read those.
+func (l *loader) findUnseen(ctx context.Context) {
+	if len(l.someAdded) == 0 || l.report.Permissions > 0 {
+		return
+	}
+	resp, err := l.cluster.DescribeAccess(ctx, &picketv1.DescribeAccessRequest{Objects: l.someAdded, PermissionsOnly: true})
+	if err != nil || resp.GetPermissionsHidden() {
+		return
+	}
+	rulesOf := map[string]*picketv1.ObjectAccess{}
+	for _, object := range resp.GetObjects() {
+		rulesOf[object.GetObject()] = object
+	}
+	for _, object := range slices.Sorted(slices.Values(l.someAdded)) {
+		rules := rulesOf[object]
+		for rules != nil && len(rules.GetViewers()) == 0 {
+			rules = rulesOf[rules.GetParent()]
+		}
+		if rules == nil {
+			l.report.Unseen = strings.TrimPrefix(object, "doc:")
+			return
+		}
 	}
 }
 

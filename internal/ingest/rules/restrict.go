@@ -46,6 +46,14 @@ func (d *Diff) Restrictions() []Step { return d.restrictions(true) }
 // has no grants yet: that would open access once the place got one.
 func (d *Diff) Closings() []Step { return d.restrictions(false) }
 
+// StatedClosings is Closings without the steps that rest on a row's absence.
+func (d *Diff) StatedClosings() []Step {
+	stated := *d
+	_, stated.Steps = split(d.Steps, func(s Step) bool { return s.Missing })
+	stated.claims = nil
+	return stated.Closings()
+}
+
 // Early returns the closing steps that can go ahead of the others without changing what they all end in.
 // Moves can't: what leaves a place keeps its walls, even those that its new place is about to have.
 func (d *Diff) Early() []Step {

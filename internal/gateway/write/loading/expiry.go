@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/feedmoves"
@@ -31,6 +32,7 @@ func (l *load) inheritExpiry() (kept bool) {
 	}
 	switch {
 	case asked == nil && !l.doc.GetNeverExpires():
+		return l.staysExpired(now, own)
 	case keys.Postpones(now.Expires, asked):
 		if !own || now.ExpiryShortened && !l.isNewer() || l.isOutdated() {
 			return true
@@ -48,6 +50,18 @@ func (l *load) inheritExpiry() (kept bool) {
 		next.ExpirySource = source // release 0.1.0 didn't record who set it, and the file agrees
 	}
 	return false
+}
+
+// staysExpired reports whether a feed's line without an expiry is hidden by one that its feed may think gone: the feed's own, or
+// that of a document which it takes in. Silence lifts neither.
+func (l *load) staysExpired(now *wire.Version, isOwn bool) bool {
+	if l.GetFiles() || now.Expires == nil || *now.Expires > time.Now().UnixMicro() {
+		return false
+	}
+	hasGivenIt := func(id string) bool {
+		return id != l.doc.GetId() && l.stored.of[id] != nil && equal(l.stored.of[id].Expires, now.Expires)
+	}
+	return isOwn || !bytes.Equal(l.latest.GetDigest(), l.next.Digest) && slices.ContainsFunc(l.doc.GetMovedFrom(), hasGivenIt)
 }
 
 // joinedExpiry returns the earliest expiry of the document's own record and those that it has moved from.
