@@ -13,6 +13,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/past"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const maxPaths, maxGroups = 20, 1000
@@ -100,6 +101,8 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 		switch {
 		case v.version.Withdrawn && v.version.MovedTo != "":
 			say(nil, "%s is withdrawn, because its file has moved to %q.", doc, v.version.MovedTo)
+		case v.version.Withdrawn && v.version.Origin == wire.Version_ORIGIN_NAMED:
+			say(nil, "%s is withdrawn, because its row is gone, has no text or has moved.", doc)
 		case v.version.Withdrawn:
 			say(nil, "%s is withdrawn, because its file is gone.", doc)
 		default:

@@ -196,7 +196,7 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	}
 	if is.Number != was.Number && is.TextSince != 0 && was.Number != 0 {
 		add("patched", "")
-	} else if is.Number != was.Number {
+	} else if is.Number != was.Number && !is.Placeholder {
 		add("put", fmt.Sprintf("%d chunks", is.Chunks))
 		was.Retracted, was.Withdrawn, was.RetractedChunks = false, false, nil
 	}
@@ -205,6 +205,8 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 		add("released", "its retraction is lifted, so its next load serves it")
 	case is.Withdrawn && !was.Withdrawn && is.MovedTo != "":
 		add("withdrawn", "its file has moved to doc:"+is.MovedTo)
+	case is.Withdrawn && !was.Withdrawn && is.Origin == wire.Version_ORIGIN_NAMED:
+		add("withdrawn", "its row is gone, has no text or has moved")
 	case is.Withdrawn && !was.Withdrawn:
 		add("withdrawn", "its file is gone")
 	case keys.WhollyRetracted(&is) && !keys.WhollyRetracted(&was):

@@ -112,7 +112,7 @@ func TestAnOlderFileUndoesNothingThatAStaleOneClosed(t *testing.T) {
 				unchanging := w.named("board.csv", 9*day, "folder:board,viewer,user:cy")
 				w.accepts("sync", unchanging, w.named("mon.csv", 4*day, everyDay...))
 				w.accepts("sync", unchanging, w.named("tue.csv", 3*day, with(deputy)...))
-				w.findsStale("sync", unchanging, w.named("wed.csv", day, everyDay...))
+				w.accepts("sync", unchanging, w.named("wed.csv", day, everyDay...))
 				for range 2 {
 					w.findsStale(command, unchanging, older(w))
 					require.NotContains(t, w.rows(), deputy)

@@ -184,7 +184,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 // onlyReturns reports whether files are stale only for having rows that were replaced, and ask for nothing but removals.
 // So does the honest export of a source whose latest joiner has left.
 func onlyReturns(stale []age.Stale, diff *rules.Diff) bool {
-	return diff.Repeats("") && !slices.ContainsFunc(stale, func(s age.Stale) bool { return !s.Replaced })
+	return diff.OnlyRemoves() && !slices.ContainsFunc(stale, func(s age.Stale) bool { return !s.Replaced })
 }
 
 // syncReturned brings a source in step with such files. They replace no file in its note, so if they are old after all, the

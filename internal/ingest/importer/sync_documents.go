@@ -122,7 +122,7 @@ func (s *session) holdsDocuments(ctx context.Context, names []string, copies spo
 	}
 	if current, err := s.readPermissions(ctx, onlyNotes); err == nil && len(current.Notes[s.sourceName()]) > 0 { // nor one for documents alone this
 		return false, fmt.Errorf("%s is empty, and the source %q has both permissions and documents; to remove all of either, "+
-			"sync an empty file that is named .csv or .jsonl", names[0], s.sourceName())
+			"sync a .csv with only its header, or an empty .jsonl", names[0], s.sourceName())
 	}
 	return true, nil
 }

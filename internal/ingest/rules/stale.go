@@ -78,3 +78,12 @@ func (d *Diff) Repeats(file string) bool {
 	isNewClaim := func(s Step) bool { return !s.Restricts() && (!s.Remove || !s.Relayed) && isNews(s) }
 	return !slices.ContainsFunc(d.Steps, isNews) && !slices.ContainsFunc(d.claims, isNewClaim)
 }
+
+// OnlyRemoves is Repeats for all the files, if their closings alone would leave each row applied or listed.
+func (d *Diff) OnlyRemoves() bool {
+	isUnlisted := func(s Step) bool {
+		wish, _ := d.current.wish(s.Rule, d.source)
+		return !s.Remove && wish.Reason == 0
+	}
+	return d.Repeats("") && !slices.ContainsFunc(d.Steps, isUnlisted)
+}
