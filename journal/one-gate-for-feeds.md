@@ -10,7 +10,7 @@ The store applies it to puts and to rows without text, and the gateway asks it f
 | --- | --- |
 | Refuse a stale file whole | A batch that overtakes the night's export fails an honest night, and a late batch for other ids loses its edits |
 | Date every line that a load confirms | An unchanged sync would rewrite every record. The export's one date does the same work |
-| Date no confirmed line | Monday says A, Wednesday says A, and Tuesday's B comes late and wins. So a batch without source versions does date its unchanged lines |
+| Date no confirmed line | Monday says A, Wednesday says A, and Tuesday's B comes late and wins. So a batch does date its unchanged lines |
 | Compare dates across sources | An archive's export from last week would be outdated by any write of the claims system |
 | Let any put take a document from its feed | A system that puts by day through the API, and syncs by night, would never withdraw a row that it edited and deleted in one day. Only a named source takes one |
 | Keep the words under keys of their own | A second read for each line. In the record they are left out of what mirrors get, as fingerprints are |
@@ -29,3 +29,18 @@ Now a repeat that another export has followed brings no text at all, unless its 
 **Wrong guess.** "A higher `source_version` always wins" brought back a deleted row: the late batch had version 2, the store version 1, and the export that lacked the row had no version at all. Absence goes by date alone.
 
 **After a restore** the export that is loaded last may be the older, and a pipe's date hides that. The old cluster's list of exports tells, since each word has the hash of its load's rows.
+
+**A second wrong guess.** "A source withdraws no version that another has" let a one-off migration keep every deleted row in service. Only a source that came later may keep one.
+
+**Cost.** 100,000 short rows, one node of each kind on three cores of a busy machine, two runs each, in seconds:
+
+| | before | after |
+| --- | --: | --: |
+| First sync | 4.1, 4.7 | 4.6, 4.2 |
+| Unchanged sync | 3.7, 4.0 | 3.8, 3.3 |
+| 1% edited and 1% gone | 3.6, 3.7 | 4.0, 3.3 |
+| Unchanged `import` under a new date | 5.2, 5.2 | 7.0, 5.4 |
+
+The last rewrites each record, at 4.1 to 5.0 s of the store's CPU against 3.1 to 3.3, and adds as much to its history. A full file is better given to `sync`.
+The slowest write of permissions beside any of these took 55 ms, before and after. A word adds 35 to 70 bytes to a stored record, and none to a gateway's or an index node's.
+An id that has only a line without text gets a placeholder there, unless that line is an export's and has no `source_version`.

@@ -116,7 +116,7 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		}
 	}
 	l.warn("these deleted ids have moved, and their documents are still served under the new ids", left)
-	return oldIDs, l.deleteUnknown(ctx, unknown)
+	return oldIDs, l.deleteUnknown(ctx, unknown, takers)
 }
 
 // takers returns, by old id, the ids that the input moves it to.
@@ -165,7 +165,7 @@ func (l *loader) deletedSinceMoves(ctx context.Context) (map[string]bool, error)
 }
 
 // deleteUnknown retracts ids that have no document, if those are allowed, in case their lines are still to come.
-func (l *loader) deleteUnknown(ctx context.Context, ids []string) error {
+func (l *loader) deleteUnknown(ctx context.Context, ids []string, takers map[string]map[string]bool) error {
 	if !l.allowUnknown {
 		l.input.deleted.unknown = ids
 		return nil
@@ -174,6 +174,7 @@ func (l *loader) deleteUnknown(ctx context.Context, ids []string) error {
 	if !l.input.takesDates {
 		return nil
 	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return len(takers[id]) > 0 }) // the other half of a move
 	for some := range slices.Chunk(ids, batchItems) {
 		var rows []*picketv1.WithdrawFilesRequest_Row
 		for _, id := range some {

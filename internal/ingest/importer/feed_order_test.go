@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/age"
 	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/lab/loadingtest"
@@ -234,4 +235,65 @@ func TestAWriteWithoutASourceLeavesADocumentItsFeeds(t *testing.T) {
 	require.NoError(t, s.putByHand("b", false, "mended"))
 	s.mustDeliver(exportAt(3, rowOf("c")))
 	s.serves("c c")
+}
+
+func TestASourceWithdrawsWhatAnEarlierOneHadToo(t *testing.T) {
+	for _, gone := range [][]string{nil, {textRow("a", "")}} {
+		for _, isWhole := range []bool{false, true} {
+			s, migration := newSite(t), delivery{source: "migration", minute: 1, isWhole: isWhole, lines: list(rowOf("a"), rowOf("b"))}
+			s.mustDeliver(migration, exportAt(2, rowOf("a"), rowOf("b")), batchAt(3, rowOf("a")), exportAt(4, append(gone, rowOf("b"))...), migration)
+			s.serves("b b")
+			s.mustDeliver(migration.copiedAt(5), exportAt(6, append(gone, rowOf("b"))...))
+			s.serves("a a", "b b")
+		}
+	}
+}
+
+func TestABatchThatRepeatsALineIsRemembered(t *testing.T) {
+	s, row := newSite(t), numberedRow("a", 7, "wrong")
+	first, second := batchAt(2, row), batchAt(3, row, rowOf("b"))
+	s.mustDeliver(exportAt(1, row, rowOf("b")), first, second, exportAt(4, rowOf("b")))
+	s.requireHeld(first.copiedAt(5), "a")
+	s.requireHeld(second.copiedAt(6), "a")
+	s.serves("b b")
+
+	s = newSite(t)
+	s.mustDeliver(exportAt(1, row, rowOf("b")), batchAt(3, row), exportAt(2, rowOf("b")))
+	s.serves("a wrong", "b b")
+}
+
+func TestAStaleBatchReplacesNoLaterCorrection(t *testing.T) {
+	for name, correct := range map[string]func(*site){
+		"by hand":          func(s *site) { require.NoError(s.t, s.putByHand("a", false, "mended")) },
+		"without a source": func(s *site) { s.mustDeliver(batchAt(3, textRow("a", "mended")).from("")) },
+		"since dropped": func(s *site) {
+			s.mustDeliver(exportAt(3, textRow("a", "mended"), rowOf("c")).from("archive"), exportAt(4, rowOf("c")).from("archive"))
+		},
+	} {
+		s, monday := newSite(t), batchAt(1, textRow("a", "wrong"))
+		s.mustDeliver(monday, batchAt(2, rowOf("b")))
+		correct(s)
+		require.Contains(t, s.mustDeliver(monday), `"a"`, name)
+		require.NotEqual(t, "wrong", s.texts()["a"], name)
+	}
+}
+
+func TestTheDeletionOfAnUnknownOldIDIsPartOfItsMove(t *testing.T) {
+	s := newSite(t)
+	s.mustDeliver(batchAt(1, `{"id": "old", "deleted": true}`, `{"id": "new", "text": "claim", "moved_from": ["old"]}`))
+	s.serves("new claim")
+}
+
+func TestALineWithoutTextMakesNoDocumentForAPut(t *testing.T) {
+	for _, line := range list(textRow("a", ""), numberedRow("a", 3, "")) {
+		s := newSite(t)
+		s.mustDeliver(batchAt(1, line))
+		s.ReadsFirst = func(*picketv1.Document) bool { return true }
+		req := &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{Id: "a", ExpectedVersion: new(uint64(0)), Chunks: []*picketv1.Chunk{{Text: "first"}}}}}
+		_, err := s.PutDocuments(t.Context(), req)
+		require.NoError(t, err)
+		s.serves("a first")
+		_, err = s.PutDocuments(t.Context(), req)
+		require.ErrorContains(t, err, "expected_version")
+	}
 }

@@ -7,7 +7,7 @@
 //  1. A line changes nothing if its source has said otherwise since. A source_version tells, or else the files' dates do.
 //     A row's absence has only a date.
 //  2. An export with the rows of an earlier one may be that one again. It withdraws as of today, and brings text only as of then.
-//  3. A source withdraws no version that another source has.
+//  3. A source withdraws no version that another source has taken up after it.
 //
 // Dates of different sources are never compared. The default source is anybody, so it takes no document from another
 // source, and keeps none in service.
@@ -15,7 +15,6 @@ package feedgate
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -52,11 +51,11 @@ func (g *Gate) Order(v *wire.Version, sourceVersion *uint64) Order {
 	switch {
 	case !isLacked && outranks(sourceVersion, v):
 		return Latest
-	case g.isBefore(own) || own.GetState() == wire.FeedWord_STATE_REPLACED && g.At == own.At && g.isAnothers(v):
+	case g.isBefore(own) || g.repeatsOverwritten(own):
 		return Earlier
 	case g.RepeatsAt != 0 && (g.Replaced || g.RepeatsAt < own.GetAt()), g.predatesWords(v):
 		return MaybeEarlier
-	case isLacked && g.ExportAt == 0 && !g.Vouched && g.Rows != 0 && g.Rows == own.Rows: // a copy of the file that added the row
+	case isLacked && g.ExportAt == 0 && !g.Vouched && slices.Contains(own.Batches, g.Rows): // a copy of a batch from before the export
 		return MaybeEarlier
 	}
 	return Latest
@@ -69,13 +68,19 @@ func (g *Gate) Admits(v, next *wire.Version) bool {
 		return true
 	}
 	own := g.wordIn(v)
-	isOwn := own != nil && own.State == wire.FeedWord_STATE_HAS || len(v.GetFeeds()) == 0 && !v.GetWithdrawn()
+	isOwn := has(own) || len(v.GetFeeds()) == 0 && !v.GetWithdrawn()
 	return isOwn && len(next.Digest) > 0 && bytes.Equal(v.GetDigest(), next.Digest)
 }
 
 // isBefore reports whether the load is dated before a word of its source, or before its latest full export.
 func (g *Gate) isBefore(own *wire.FeedWord) bool {
 	return g.At < own.GetAt() || max(g.At, g.ExportAt) < g.ExportedAt
+}
+
+// repeatsOverwritten reports whether a file is loaded again after somebody else has had a say. The source's last file may
+// still take the place of a write that is no other source's.
+func (g *Gate) repeatsOverwritten(own *wire.FeedWord) bool {
+	return own.GetOverwritten() && g.At == own.At && (g.Stale || own.State == wire.FeedWord_STATE_REPLACED)
 }
 
 // predatesWords reports whether a stale load meets a version that no feed has dated, as those of release 0.4.0 are.
@@ -141,15 +146,24 @@ func (g *Gate) wordIn(v *wire.Version) *wire.FeedWord {
 	return nil
 }
 
-// isAnothers reports whether another source has the stored version.
+// isAnothers reports whether another source has the stored version, and took it up after this one. An earlier one, such as
+// a migration, may never speak again.
 func (g *Gate) isAnothers(v *wire.Version) bool {
-	return slices.ContainsFunc(Holders(v), func(source string) bool { return source != g.Source && source != keys.DefaultSource })
+	later := v.GetFeeds()
+	if own := g.wordIn(v); has(own) {
+		later = later[slices.Index(later, own):]
+	}
+	return slices.ContainsFunc(later, func(word *wire.FeedWord) bool {
+		return has(word) && word.Source != g.Source && word.Source != keys.DefaultSource
+	})
 }
+
+func has(word *wire.FeedWord) bool { return word != nil && word.State == wire.FeedWord_STATE_HAS }
 
 // Holders returns the sources that have a record's version.
 func Holders(v *wire.Version) (sources []string) {
 	for _, word := range v.GetFeeds() {
-		if word.State == wire.FeedWord_STATE_HAS {
+		if has(word) {
 			sources = append(sources, word.Source)
 		}
 	}
@@ -162,62 +176,4 @@ func (g *Gate) ExportedAtAfter() int64 {
 		return g.ExportedAt
 	}
 	return max(g.ExportedAt, g.ExportAt)
-}
-
-// WordsAfterPut returns the words for the version that the load makes.
-func (g *Gate) WordsAfterPut(v *wire.Version, isSameText bool) []*wire.FeedWord {
-	words := g.with(v, wire.FeedWord_STATE_HAS)
-	words[len(words)-1].Rows = g.Rows
-	for _, other := range words[:len(words)-1] {
-		if other.State == wire.FeedWord_STATE_HAS && !isSameText && g.Source != keys.DefaultSource {
-			other.State = wire.FeedWord_STATE_REPLACED
-		}
-	}
-	return words
-}
-
-// WordsAfterRepeat returns the words after a line that is the stored version, or nil if the record says enough already.
-// A line's date is needed only where neither a source_version nor its export's date will keep earlier lines out.
-func (g *Gate) WordsAfterRepeat(v *wire.Version) []*wire.FeedWord {
-	own := g.wordIn(v)
-	switch {
-	case own == nil:
-	case own.State != wire.FeedWord_STATE_HAS && !g.Undated && g.isBefore(own):
-		return nil
-	case own.State == wire.FeedWord_STATE_HAS && (g.Undated || g.ExportAt != 0 || v.SourceVersion != nil || g.At <= own.At):
-		return nil
-	}
-	return g.with(v, wire.FeedWord_STATE_HAS)
-}
-
-// WordsAfterRow is the same for a row without text that isn't outdated.
-func (g *Gate) WordsAfterRow(v *wire.Version, row *wire.FeedRow) []*wire.FeedWord {
-	own, state := g.wordIn(v), wire.FeedWord_STATE_LACKS
-	if row.Kind == wire.FeedRow_KIND_EMPTIED {
-		state = wire.FeedWord_STATE_EMPTIED
-	}
-	isDated := g.ExportAt != 0 && (!own.GetTentative() || g.RepeatsAt != 0) || g.At <= own.GetAt() && !own.GetTentative()
-	if own.GetState() == state && isDated {
-		return nil
-	}
-	return g.with(v, state)
-}
-
-// mostWords bounds a record whose loads each have a source of their own.
-const mostWords = 8
-
-// with returns a copy of a record's words that ends with the load's.
-func (g *Gate) with(v *wire.Version, state wire.FeedWord_State) (words []*wire.FeedWord) {
-	own := g.wordIn(v)
-	for _, word := range v.GetFeeds() {
-		if word != own {
-			words = append(words, &wire.FeedWord{Source: word.Source, State: word.State, At: word.At, Rows: word.Rows, Tentative: word.Tentative})
-		}
-	}
-	at := cmp.Or(g.RepeatsAt, g.At)
-	if g.Undated && (g.Stale || g.Source == keys.DefaultSource) {
-		at = 0 // the time of the request says nothing of the source's other files
-	}
-	next := &wire.FeedWord{Source: g.Source, State: state, At: max(at, own.GetAt()), Rows: own.GetRows(), Tentative: g.RepeatsAt != 0}
-	return append(words[max(0, len(words)+1-mostWords):], next)
 }

@@ -843,7 +843,11 @@ type FeedWord struct {
 	// The hash of the rows of the load that last brought text.
 	Rows uint64 `protobuf:"fixed64,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	// The export may have been an old one, so at is the earliest date that it can have.
-	Tentative     bool `protobuf:"varint,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Tentative bool `protobuf:"varint,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	// The hashes of the rows of the last few batches that gave the id text.
+	Batches []uint64 `protobuf:"fixed64,6,rep,packed,name=batches,proto3" json:"batches,omitempty"`
+	// Somebody else has since replaced or withdrawn the version.
+	Overwritten   bool `protobuf:"varint,7,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +913,20 @@ func (x *FeedWord) GetRows() uint64 {
 func (x *FeedWord) GetTentative() bool {
 	if x != nil {
 		return x.Tentative
+	}
+	return false
+}
+
+func (x *FeedWord) GetBatches() []uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *FeedWord) GetOverwritten() bool {
+	if x != nil {
+		return x.Overwritten
 	}
 	return false
 }
@@ -4854,13 +4872,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_versionJ\x04\b\x1f\x10 \"\xe7\x01\n" +
+	"\x0f_source_versionJ\x04\b\x1f\x10 \"\xa3\x02\n" +
 	"\bFeedWord\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.picket.wire.FeedWord.StateR\x05state\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x06R\x04rows\x12\x1c\n" +
-	"\ttentative\x18\x05 \x01(\bR\ttentative\"N\n" +
+	"\ttentative\x18\x05 \x01(\bR\ttentative\x12\x18\n" +
+	"\abatches\x18\x06 \x03(\x06R\abatches\x12 \n" +
+	"\voverwritten\x18\a \x01(\bR\voverwritten\"N\n" +
 	"\x05State\x12\r\n" +
 	"\tSTATE_HAS\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REPLACED\x10\x01\x12\x11\n" +

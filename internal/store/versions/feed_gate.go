@@ -46,7 +46,7 @@ func (w *writer) dropRow(row *wire.FeedRow, outcome feedgate.Outcome) []*wire.Ve
 		w.ensureRecord(row.Id)
 		v = w.load(row.Id)
 	}
-	if words := w.gate.WordsAfterRow(v, row); words != nil {
+	if words := w.gate.WordsAfterRow(v, row, outcome); words != nil {
 		v.Feeds = words
 		w.save(row.Id, v)
 	}
@@ -63,6 +63,11 @@ func (w *writer) dropRow(row *wire.FeedRow, outcome feedgate.Outcome) []*wire.Ve
 	return []*wire.VersionCommand_Withdraw{file}
 }
 
+// hasNoDocument reports whether a put's conditions are those of a first version. A feed's word makes no document.
+func (w *writer) hasNoDocument(latest *wire.Version) bool {
+	return w.tx.Protocol() >= wire.MendsProtocol && feedgate.HasOnlyWords(latest)
+}
+
 // isLate reports whether the source has said otherwise since a put was planned.
 func (w *writer) isLate(p *wire.VersionCommand_Put, latest *wire.Version) bool {
 	return !w.gate.Admits(latest, p.Version)
@@ -70,7 +75,7 @@ func (w *writer) isLate(p *wire.VersionCommand_Put, latest *wire.Version) bool {
 
 // wordsAfter returns the words for a put's version. A write that is no feed's leaves the document its sources'.
 func (w *writer) wordsAfter(p *wire.VersionCommand_Put, latest *wire.Version) []*wire.FeedWord {
-	if w.gate == nil {
+	if p.Patch {
 		return latest.Feeds
 	}
 	return w.gate.WordsAfterPut(latest, !latest.Withdrawn && bytes.Equal(latest.Digest, p.Version.Digest))

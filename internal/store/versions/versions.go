@@ -225,13 +225,16 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	if len(latest.PresentIds) > 0 || latest.Retracted && next != nil {
 		w.linking.changed.ids = append(w.linking.changed.ids, p.Id)
 	}
+	if w.hasNoDocument(latest) && p.GetExpectedVersion() == 0 {
+		p.ExpectedVersion = nil
+	}
 	switch {
 	case next == nil:
 		w.noteStay(p, latest)
 		w.noteProof(p, latest)
 		w.noteRepeatedLine(p, latest)
 	case !w.expect(p.Id, latest, p.ExpectedVersion):
-	case latest.SourceVersion != nil && next.SourceVersion == nil:
+	case latest.SourceVersion != nil && next.SourceVersion == nil && !w.hasNoDocument(latest):
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has a source_version, so a put must bring one", p.Id))
 	case w.isOutdated(p, latest):
 		w.confirm(p.Id)
@@ -288,7 +291,7 @@ func (w *writer) carryEarlierTimes(p *wire.VersionCommand_Put, latest *wire.Vers
 
 // isOutdated goes by source_version. A load may write the same one again, to change what is held back of it.
 func (w *writer) isOutdated(p *wire.VersionCommand_Put, latest *wire.Version) bool {
-	if latest.SourceVersion == nil {
+	if latest.SourceVersion == nil || p.Version.SourceVersion == nil {
 		return false
 	}
 	if *p.Version.SourceVersion == *latest.SourceVersion {

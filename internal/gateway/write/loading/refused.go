@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"larkmoor.example/picket/internal/schema/feedgate"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/versions"
@@ -60,11 +61,13 @@ func isWrittenSinceBasis(s step, latest *wire.Version) bool {
 
 // foresee has the store's conditions for a put, in the store's order. latest may be nil.
 func foresee(put *wire.VersionCommand_Put, latest *wire.Version) (whyRefused string, outdated bool) {
-	if put.ExpectedVersion != nil && *put.ExpectedVersion != latest.GetNumber() {
+	isFirst := feedgate.HasOnlyWords(latest)
+	if put.ExpectedVersion != nil && *put.ExpectedVersion != latest.GetNumber() && (!isFirst || *put.ExpectedVersion != 0) {
 		return fmt.Sprintf("%q is at version %d, not %d", put.Id, latest.GetNumber(), *put.ExpectedVersion), false
 	}
 	if latest != nil && latest.SourceVersion != nil {
 		switch own, stored := put.Version.SourceVersion, *latest.SourceVersion; {
+		case own == nil && isFirst:
 		case own == nil:
 			return fmt.Sprintf("%q has a source_version, so a put must bring one", put.Id), false
 		case *own < stored, *own == stored && !put.WholeRecord:
