@@ -1509,6 +1509,7 @@ type Load struct {
 	// Writes no version, and only brings forward the expiries of documents that are stored.
 	OnlyExpiries bool `protobuf:"varint,4,opt,name=only_expiries,json=onlyExpiries,proto3" json:"only_expiries,omitempty"`
 	// The documents are older than some that the source has loaded, so they postpone no expiry.
+	// Without files and a date, they also replace no stored text, except by a higher source_version.
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// With reinstate_through, also lifts for good the retractions whose text was erased without fingerprints,
 	// and stops holding back new text for the weaker fingerprints of releases up to 0.1.2.
@@ -1784,7 +1785,7 @@ type LoadOutcome struct {
 	HeldChunks []uint32 `protobuf:"varint,2,rep,packed,name=held_chunks,json=heldChunks,proto3" json:"held_chunks,omitempty"`
 	// The document asked for a later expiry, or none, and did not get it.
 	ExpiryKept bool `protobuf:"varint,3,opt,name=expiry_kept,json=expiryKept,proto3" json:"expiry_kept,omitempty"`
-	// It would have got it, if the load weren't stale.
+	// It would have got it, or without a date would have been loaded, if the load weren't stale.
 	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Those of held_chunks that only might have text that a release up to 0.1.2 retracted.
 	// Load.reinstate_unknown_through ends that.

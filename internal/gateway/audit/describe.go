@@ -184,6 +184,16 @@ func expiryOf(v *wire.Version) string {
 	return time.UnixMicro(*v.Expires).UTC().Format(time.RFC3339)
 }
 
+func whyWithdrawn(v *wire.Version) string {
+	switch {
+	case v.MovedTo != "":
+		return "its file has moved to doc:" + v.MovedTo
+	case v.Origin == wire.Version_ORIGIN_NAMED:
+		return "its row is gone, has no text or has moved"
+	}
+	return "its file is gone"
+}
+
 func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	var was, is wire.Version
 	if err := errors.Join(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil || keys.IsCopy(string(keys.Name(op.Key))) {
@@ -203,12 +213,8 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	switch {
 	case keys.WhollyRetracted(&was) && is.Retracted && !keys.WhollyRetracted(&is):
 		add("released", "its retraction is lifted, so its next load serves it")
-	case is.Withdrawn && !was.Withdrawn && is.MovedTo != "":
-		add("withdrawn", "its file has moved to doc:"+is.MovedTo)
-	case is.Withdrawn && !was.Withdrawn && is.Origin == wire.Version_ORIGIN_NAMED:
-		add("withdrawn", "its row is gone, has no text or has moved")
 	case is.Withdrawn && !was.Withdrawn:
-		add("withdrawn", "its file is gone")
+		add("withdrawn", whyWithdrawn(&is))
 	case keys.WhollyRetracted(&is) && !keys.WhollyRetracted(&was):
 		add("retracted", "")
 	}

@@ -297,3 +297,22 @@ func TestALineWithoutTextMakesNoDocumentForAPut(t *testing.T) {
 		require.ErrorContains(t, err, "expected_version")
 	}
 }
+
+// A program of release 0.4.0 withdraws by WithdrawFiles.files, and dates no load.
+func TestAProgramWithoutDatesBringsNothingBack(t *testing.T) {
+	s, added := newSite(t), batchAt(1, textRow("a", "old"), textRow("b", "old"))
+	s.mustDeliver(added, batchAt(2, textRow("b", "new")))
+	file := &picketv1.WithdrawFilesRequest_File{DocumentId: "a", Version: 1, MayReturn: true}
+	_, err := s.WithdrawFiles(t.Context(), &picketv1.WithdrawFilesRequest{Files: []*picketv1.WithdrawFilesRequest_File{file}})
+	require.NoError(t, err)
+	s.mustDeliver(added)
+	s.serves("b new")
+
+	old := &picketv1.Document{Id: "b", Chunks: []*picketv1.Chunk{{Text: "old"}}}
+	resp, err := s.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{
+		Documents: []*picketv1.Document{old}, Load: &picketv1.Load{Source: "claims", Stale: true},
+	})
+	require.NoError(t, err)
+	require.True(t, resp.GetOutcomes()[0].GetStale())
+	s.serves("b new")
+}

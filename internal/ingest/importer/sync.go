@@ -143,7 +143,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	switch err := s.giveDepartures(ctx, files); {
 	case err != nil:
 		return nil, err
-	case len(stale) > 0 && load.Whole && onlyReturns(stale, diff):
+	case onlyReturns(load, stale, diff):
 		return s.syncReturned(ctx, files, diff, warnings)
 	case len(stale) > 0:
 		return nil, errors.Join(badRows, s.closeOnly(ctx, files, diff, stale))
@@ -183,8 +183,8 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 
 // onlyReturns reports whether files are stale only for having rows that were replaced, and ask for nothing but removals.
 // So does the honest export of a source whose latest joiner has left.
-func onlyReturns(stale []age.Stale, diff *rules.Diff) bool {
-	return diff.OnlyRemoves() && !slices.ContainsFunc(stale, func(s age.Stale) bool { return !s.Replaced })
+func onlyReturns(load age.Load, stale []age.Stale, diff *rules.Diff) bool {
+	return load.Whole && len(stale) > 0 && !slices.ContainsFunc(stale, func(s age.Stale) bool { return !s.Replaced }) && diff.OnlyRemoves()
 }
 
 // syncReturned brings a source in step with such files. They replace no file in its note, so if they are old after all, the
@@ -196,7 +196,7 @@ func (s *session) syncReturned(ctx context.Context, files *rules.Set, diff *rule
 	}
 	report := &SyncReport{Changed: s.changed - s.removed, Removed: s.removed, Shared: diff.Shared, Warnings: warnings}
 	if s.changed > 0 {
-		report.Warnings = append(warnings, "These files have the rows of earlier ones; if they are not today's, sync those again")
+		report.Warnings = append(report.Warnings, "These files have the rows of earlier ones; if they are not today's, sync those again")
 	}
 	if report.Held, err = s.listHeld(ctx, HeldFilter{Sources: []string{s.sourceName()}}); err != nil {
 		return nil, err

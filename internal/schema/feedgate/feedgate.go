@@ -43,7 +43,7 @@ const (
 
 // Order places a line with text.
 func (g *Gate) Order(v *wire.Version, sourceVersion *uint64) Order {
-	if g == nil || g.Undated {
+	if g == nil || g.Undated && (!g.Stale || v.GetNumber() == 0) {
 		return Latest
 	}
 	own := g.wordIn(v)
@@ -51,6 +51,8 @@ func (g *Gate) Order(v *wire.Version, sourceVersion *uint64) Order {
 	switch {
 	case !isLacked && outranks(sourceVersion, v):
 		return Latest
+	case g.Undated: // it says only that it is older than some other load
+		return MaybeEarlier
 	case g.isBefore(own) || g.repeatsOverwritten(own):
 		return Earlier
 	case g.RepeatsAt != 0 && (g.Replaced || g.RepeatsAt < own.GetAt()), g.predatesWords(v):

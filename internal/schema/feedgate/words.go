@@ -60,6 +60,17 @@ func (g *Gate) WordsAfterRow(v *wire.Version, row *wire.FeedRow, outcome Outcome
 	return words
 }
 
+// WordsAfterUndatedDrop returns the words after a feed's withdrawal that names neither source nor date. It comes after them all.
+func WordsAfterUndatedDrop(v *wire.Version) []*wire.FeedWord {
+	words := copyOfWords(v)
+	for _, word := range words {
+		if has(word) {
+			word.State, word.At = wire.FeedWord_STATE_LACKS, word.At+1
+		}
+	}
+	return words
+}
+
 // overwrite notes in the other words that their version has gone. Unless the writer takes the id, it stays their sources'.
 func overwrite(words []*wire.FeedWord, own *wire.FeedWord, takes bool) []*wire.FeedWord {
 	for _, word := range words {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedgate"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
@@ -198,6 +199,9 @@ func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) (moved bool) {
 	}
 	if file.MayReturn && !v.Retracted {
 		admitSameSourceVersion(v)
+	}
+	if file.MayReturn && w.gate == nil { // no record from before protocol 9 has words
+		v.Feeds = feedgate.WordsAfterUndatedDrop(v)
 	}
 	v.Retracted, v.Withdrawn = true, !keys.WhollyRetracted(v)
 	if !w.protocol6 && file.SourceVersion != nil {

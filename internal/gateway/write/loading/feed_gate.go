@@ -60,6 +60,7 @@ func (l *load) isStale() bool {
 func (l *load) skipLate() step {
 	l.put.Proof = nil
 	l.outcome.ExpiryKept = l.outcome.Stale
+	l.outcome.Stale = l.outcome.Stale || l.stored.gate.Undated // the only sign that such a caller may know
 	l.outcome.DatedEarlier, l.outcome.MayBeEarlier = l.order == feedgate.Earlier, l.order == feedgate.MaybeEarlier
 	return l.skip(picketv1.LoadOutcome_KIND_OUTDATED)
 }
