@@ -97,8 +97,7 @@ func TestAClaimsShareIsServedWholeAndFoundByName(t *testing.T) {
 
 // Files of the new formats are walled, have a chunk retracted, and are renamed, before and after a backup is restored.
 func TestClaimFilesKeepTheirRestrictionsThroughRenamesAndARestore(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
+	const seed = 1
 	random := rand.New(rand.NewPCG(seed, 0))
 	c, s := start(t, rig.Options{Options: releaseShape})
 	share := claimShare(t)

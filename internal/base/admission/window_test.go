@@ -222,25 +222,40 @@ func TestADelayThatComesAndGoesIsNoQueueEither(t *testing.T) {
 	})
 }
 
+// The scheduler moves one run's share by some hundredths, whatever its seed, so the mean has the closer bound.
 func TestGatewaysComeToLikePartsAndRecoverWithinASecond(t *testing.T) {
-	simulate(t, 6, 1000, 5*time.Millisecond, func(t *testing.T, n *network) {
-		all := n.lanes
-		n.lanes = all[2:] // two join later
-		n.offer(3, 2)
-		n.lanes = all
-		n.offer(3, 4)
-		during := n.offer(3, 4)
-		n.offer(0.7, 1)
-		after := n.offer(0.7, 2)
-		require.Greater(t, n.shareOfCapacity(&during.inTime, 4), 0.7)
-		require.Greater(t, n.shareOfCapacity(&during.inSecond, 4), 0.9)
-		for _, lane := range all {
-			require.InEpsilon(t, during.answered/len(all), during.byLane[lane], 0.5)
+	const repeats = 4
+	shares := make(chan float64, repeats**seeds)
+	t.Run("each", func(t *testing.T) {
+		for range repeats {
+			simulate(t, 6, 1000, 5*time.Millisecond, func(t *testing.T, n *network) {
+				all := n.lanes
+				n.lanes = all[2:] // two join later
+				n.offer(3, 2)
+				n.lanes = all
+				n.offer(3, 4)
+				during := n.offer(3, 4)
+				n.offer(0.7, 1)
+				after := n.offer(0.7, 2)
+				share := n.shareOfCapacity(&during.inTime, 4)
+				require.Greater(t, share, 0.7)
+				shares <- share
+				require.Greater(t, n.shareOfCapacity(&during.inSecond, 4), 0.9)
+				for _, lane := range all {
+					require.InEpsilon(t, during.answered/len(all), during.byLane[lane], 0.4)
+				}
+				require.Zero(t, after.refused)
+				require.Zero(t, after.madeLate)
+				require.Equal(t, after.answered-after.tooLong, after.inTime)
+			})
 		}
-		require.Zero(t, after.refused)
-		require.Zero(t, after.madeLate)
-		require.Equal(t, after.answered-after.tooLong, after.inTime)
 	})
+	close(shares)
+	mean := 0.0
+	for share := range shares {
+		mean += share / float64(cap(shares))
+	}
+	require.Greater(t, mean, 0.8)
 }
 
 func TestNoisyHostsCauseNoRefusal(t *testing.T) {
