@@ -19,6 +19,9 @@ The store applies it to puts and to rows without text, and the gateway asks it f
 If nothing was held back, it becomes the source's last word. If something was, its withdrawals stay tentative, and the current export undoes them.
 One honest night can't be told from a replay: text returns, and no other row has changed since that text was last exported. It is held back and listed, as promise 9 asks. A higher `source_version` passes.
 
+**What no rule can do.** The exports A, A+x, A, A+x are a row that was added and deleted, and then a replay. They are also a row that was added, a replay, and the true export. Without dates or versions the bytes are the same.
+To serve x leaks a deleted row in the first story, and to hold it hides a true one in the second. Picket holds it, names it each night with exit 1, and `--as-of now` serves it.
+
 A line that names a file is hashed without the file's text. Otherwise one edited attachment would disguise an old export, and a night with an unmounted disk would make the next a repeat.
 
 Batches are not remembered in that way: one row that is edited and edited back makes two equal batches. Only the copy of a batch that would bring back a row which an export has dropped is held back.

@@ -173,7 +173,8 @@ func TestACopyOfAnOldExportWithdrawsAndBringsNothingBack(t *testing.T) {
 
 	t.Log("a table that has lost its new row is as it was, and that is its last word")
 	wednesday := exportAt(6, append(tuesday.lines, rowOf("mistake"))...)
-	s.mustDeliver(wednesday, tuesday.copiedAt(7), tuesday.copiedAt(8))
+	require.Contains(t, s.mustDeliver(wednesday, tuesday.copiedAt(7)), "rows of an earlier one")
+	require.Empty(t, s.mustDeliver(tuesday.copiedAt(8)))
 	s.requireHeld(wednesday.copiedAt(9), "mistake")
 	s.serves("a new", "b b", "added added")
 
@@ -315,4 +316,18 @@ func TestAProgramWithoutDatesBringsNothingBack(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, resp.GetOutcomes()[0].GetStale())
 	s.serves("b new")
+}
+
+func TestALateSplitLeavesItsRestToTheNextSync(t *testing.T) {
+	const at = `"moved_at": "2026-05-01T02:00:00Z"`
+	s, table := newSite(t), list(`{"id": "a", "text": "mended", `+at+`}`, textRow("b", "car"))
+	split := batchAt(2, `{"id": "a", "text": "roof", "moved_from": ["a"], `+at+`}`, `{"id": "b", "text": "car", "moved_from": ["a"], `+at+`}`)
+	s.mustDeliver(exportAt(1, textRow("a", "both")), exportAt(3, table...), split, exportAt(4, table...))
+	s.serves("a mended", "b car")
+}
+
+func TestASyncWithoutASourceOutdatesOnlyItsOwnIDs(t *testing.T) {
+	s := newSite(t)
+	s.mustDeliver(exportAt(2, rowOf("a")).from(""), batchAt(1, textRow("a", "old"), rowOf("unrelated")).from(""))
+	s.serves("a a", "unrelated unrelated")
 }

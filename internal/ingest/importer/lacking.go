@@ -250,7 +250,10 @@ func (l *loader) settleExport(ctx context.Context, found *lacking, dropped outco
 		clear(rows)
 	}
 	if l.repeatsAt != 0 && len(l.report.MayBeEarlier) == 0 { // it has brought no old text, so it is as good as a new one
-		l.repeatsAt = 0
+		if l.repeatsAt = 0; l.isReplaced {
+			l.warn("withdrawn by an export with just the rows of an earlier one; if that was a mistake, sync today's with --as-of now",
+				dropped.those(feedgate.Withdrawn))
+		}
 		maps.Copy(rows, found.rows)
 		if err := l.noteExport(ctx); err != nil {
 			return err

@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/age"
 	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/lab/loadingtest"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -43,6 +45,30 @@ func (s *site) mustPipe(lines ...string) *importer.Report {
 	report, err := s.pipe(importer.SyncOptions{}, lines...)
 	require.NoError(s.t, err)
 	return report
+}
+
+// releaseHeld takes the result of an export that has the rows of an earlier one. The rows that would return must be out of
+// service and listed. It then gives the one command that serves them.
+func (s *site) releaseHeld(report *importer.Report, err error, lines ...string) error {
+	s.t.Helper()
+	require.ErrorContains(s.t, err, "--as-of now")
+	require.NotEmpty(s.t, report.MayBeEarlier)
+	for _, id := range report.MayBeEarlier {
+		require.ErrorContains(s.t, err, `"`+id+`"`)
+		require.NotContains(s.t, s.live(), id)
+	}
+	_, err = s.pipe(importer.SyncOptions{AsOf: time.Now()}, lines...)
+	return err
+}
+
+// pipeReturn syncs an export that brings a row back. If isHeld, that must take the one command.
+func (s *site) pipeReturn(isHeld bool, lines ...string) {
+	s.t.Helper()
+	report, err := s.pipe(importer.SyncOptions{}, lines...)
+	if isHeld {
+		err = s.releaseHeld(report, err, lines...)
+	}
+	require.NoError(s.t, err)
 }
 
 func TestASyncWithdrawsOnlyWhatItsSourceLacks(t *testing.T) {
@@ -139,12 +165,17 @@ func TestASyncFollowsItsTableThroughKills(t *testing.T) {
 			s, random := newSite(t), rand.New(rand.NewPCG(seed, 63))
 			table, retracted, walled := map[string]string{"always": rowOf("always")}, map[string]bool{}, map[string]bool{}
 			ids := []string{"a", "b", "c", "d", "e"}
+			sent := map[string]bool{}
 			sync := func() error {
-				_, err := s.pipe(importer.SyncOptions{}, slices.Sorted(maps.Values(table))...)
+				lines := slices.Sorted(maps.Values(table))
+				report, err := s.pipe(importer.SyncOptions{}, lines...)
+				isRepeat := sent[fmt.Sprint(lines)]
+				if sent[fmt.Sprint(lines)] = true; isRepeat && errors.As(err, new(*age.Error)) {
+					return s.releaseHeld(report, err, lines...)
+				}
 				return err
 			}
 			for step := range 30 {
-				table["always"] = numberedRow("always", step, prose("always")) // or a row's return would repeat an export
 				i := random.IntN(len(ids))
 				switch id, act := ids[i], random.IntN(8); {
 				case table[id] == "":
@@ -223,32 +254,29 @@ func TestARowComesBackWithItsSourceVersionAndNoEarlierOne(t *testing.T) {
 
 func comeBackWithSourceVersion(t *testing.T, protocol uint32) {
 	s := newSiteOver(t, loadingtest.NewAt(t, wire.RulesProtocol-1))
-	b, nights := numberedRow("b", 5, prose("b")), 0
-	a := func() string { // no export repeats another
-		nights++
-		return numberedRow("a", nights, prose("a"))
-	}
-	s.mustPipe(a(), b)
-	_, err := s.pipe(importer.SyncOptions{}, a())
+	a, b := rowOf("a"), numberedRow("b", 5, prose("b"))
+	s.mustPipe(a, b)
+	_, err := s.pipe(importer.SyncOptions{}, a)
 	require.ErrorContains(t, err, "picket upgrade finalize")
 	if s.finalize(); protocol > wire.RulesProtocol {
 		s.Raise(protocol)
 	}
-	for _, lacking := range [][]string{nil, {numberedRow("b", 5, "")}, {`{"id": "b", "text": ""}`}} {
-		lacking = append(lacking, a())
+	for round, lacking := range [][]string{{a}, {a, numberedRow("b", 5, "")}, {a, `{"id": "b", "text": ""}`}} {
 		s.mustPipe(lacking...)
 		s.mustPipe(lacking...)
-		s.mustPipe(a(), numberedRow("b", 4, prose("earlier")))
+		s.mustPipe(a, numberedRow("b", 4, prose("earlier")))
 		s.serves("a a")
-		s.mustPipe(a(), b)
+		s.pipeReturn(round > 0 && protocol >= wire.MendsProtocol, a, b) // the first such export was before the upgrade
 		s.serves("a a", "b b")
 	}
+	s.mustPipe(a, numberedRow("b", 0, ""))
+	s.serves("a a", "b b")
 
 	t.Log("text that a later version of the row has taken out stays out")
-	s.mustPipe(a(), numberedRow("b", 7, ""))
-	s.mustPipe(a(), b)
+	s.mustPipe(a, numberedRow("b", 7, ""))
+	s.mustPipe(a, b)
 	s.serves("a a")
-	s.mustPipe(a(), numberedRow("b", 7, prose("later")))
+	s.mustPipe(a, numberedRow("b", 7, prose("later")))
 	s.serves("a a", "b later")
 }
 
@@ -258,10 +286,9 @@ func TestARowComesBackToAnIDThatAnotherHasLeft(t *testing.T) {
 	newcomer := fmt.Sprintf(`{"id": "old", "moved_from": ["old"], "moved_at": "2026-02-01T00:00:00Z", "text": %q}`, prose("second"))
 	s.mustPipe(fmt.Sprintf(`{"id": "old", "text": %q}`, prose("first")))
 	for night := range 2 {
-		other := numberedRow("other", night, prose("other")) // no export repeats another
-		s.mustPipe(moved, other)
-		s.serves("new first", "other other")
-		s.mustPipe(moved, other, newcomer)
-		s.serves("new first", "other other", "old second")
+		s.mustPipe(moved)
+		s.serves("new first")
+		s.pipeReturn(night > 0, moved, newcomer)
+		s.serves("new first", "old second")
 	}
 }

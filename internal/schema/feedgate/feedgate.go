@@ -75,8 +75,10 @@ func (g *Gate) Admits(v, next *wire.Version) bool {
 }
 
 // isBefore reports whether the load is dated before a word of its source, or before its latest full export.
+// An export of the default source speaks only of the ids that it has had.
 func (g *Gate) isBefore(own *wire.FeedWord) bool {
-	return g.At < own.GetAt() || max(g.At, g.ExportAt) < g.ExportedAt
+	isUnrelated := own == nil && g.Source == keys.DefaultSource && g.ExportAt == 0
+	return g.At < own.GetAt() || max(g.At, g.ExportAt) < g.ExportedAt && !isUnrelated
 }
 
 // repeatsOverwritten reports whether a file is loaded again after somebody else has had a say. The source's last file may

@@ -56,9 +56,12 @@ func (l *load) isStale() bool {
 	return l.order != feedgate.Latest || l.stored.stale && !isExport
 }
 
-// skipLate makes no version of a line that the gate keeps out. Such a line proves nothing of the stored text.
+// skipLate makes no version of a line that the gate keeps out. Its proof counts only if the stored version is known to
+// be the later, as it does for a line with a lower source_version.
 func (l *load) skipLate() step {
-	l.put.Proof = nil
+	if l.order != feedgate.Earlier {
+		l.put.Proof = nil
+	}
 	l.outcome.ExpiryKept = l.outcome.Stale
 	l.outcome.Stale = l.outcome.Stale || l.stored.gate.Undated // the only sign that such a caller may know
 	l.outcome.DatedEarlier, l.outcome.MayBeEarlier = l.order == feedgate.Earlier, l.order == feedgate.MaybeEarlier
