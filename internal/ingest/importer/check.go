@@ -159,7 +159,7 @@ func (s *session) checkItem(ctx context.Context, in *input, c *census, item sour
 		c.addTextless(item.At.File, failure{note.Err(), true})
 		return nil, nil
 	case id != "":
-		in.tree.NoteUnchanged(id)
+		in.tree.NoteUnchanged(id, in.readings.before[id].Subject)
 		c.addDoubts(item, note.Doubts)
 		return nil, c.add(&picketv1.Document{Id: id}, p)
 	}

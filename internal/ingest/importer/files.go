@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -174,7 +175,8 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 		return err
 	}
 	unread, others := source.NameUnread(in.tree.Others)
-	in.warnings = append(in.warnings, unread...)
+	failures, denied := in.tree.Denied()
+	in.textless, in.warnings = append(in.textless, failures...), slices.Concat(in.warnings, unread, denied)
 	if len(others) > 0 {
 		in.warnings = append(in.warnings, "passed over, because they are links, or of a kind that has no reader and no --convert: "+some(others, len(others)))
 	}
@@ -187,24 +189,45 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 
 // addFolders files each text under its path, except where a row gives another parent. A file that isn't served must
 // have its folder's walls to pass them on. It gets no grant, since a feed's document may have its id.
+// A folder without files is filed only if a row names it, so that the row isn't taken for misspelt.
 func (in *input) addFolders(isServed func(source.TextFile) bool) error {
+	named := map[string]bool{}
+	for row := range in.rules.All() {
+		if id, isFolder := strings.CutPrefix(row.Object, "folder:"); isFolder && len(in.texts) > 0 {
+			named[id] = true
+		}
+	}
 	for _, file := range slices.Concat(in.tree.Files, in.tree.Convertible()) {
 		at := textfile.Position{File: file.Path}
 		if validate.ID("id", file.ID) != nil {
 			continue // it is named with the files that can't be read
 		}
-		object := "doc:" + file.ID
-		for folder := in.tree.Parent(file.ID); folder != ""; object, folder = "folder:"+folder, in.tree.Parent(folder) {
-			rule := rules.Rule{Object: object, Relation: rules.Parent, Subject: "folder:" + folder, Source: rules.FolderSource}
-			if _, given := in.rules.Get(rule); given {
-				continue
-			}
-			if object == "doc:"+file.ID && !isServed(file) {
-				rule = rule.WithoutGrants()
-			}
-			if err := in.rules.Add(rule, at); err != nil {
+		if err := in.addParents("doc:", file.ID, isServed(file), at); err != nil {
+			return err
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(named)) {
+		if path, isFolder := in.tree.FolderAt(id); isFolder {
+			if err := in.addParents("folder:", id, true, textfile.Position{File: path}); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+func (in *input) addParents(kind, id string, getsGrants bool, at textfile.Position) error {
+	object := kind + id
+	for folder := in.tree.Parent(id); folder != ""; object, folder = "folder:"+folder, in.tree.Parent(folder) {
+		rule := rules.Rule{Object: object, Relation: rules.Parent, Subject: "folder:" + folder, Source: rules.FolderSource}
+		if _, given := in.rules.Get(rule); given {
+			continue
+		}
+		if object == kind+id && !getsGrants {
+			rule = rule.WithoutGrants()
+		}
+		if err := in.rules.Add(rule, at); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -127,13 +127,15 @@ func TestRepliesDoNotServeTheSubjectOfARetractedMessage(t *testing.T) {
 					require.NoError(t, s.Retract("share/1.eml"))
 				}
 				s.mail("share/2.eml", "RE: "+subject, "", "Noted, thanks.\n\n> Subject: "+subject+"\n>\n> "+body)
+				s.mail("share/away.eml", "Automatic reply: "+subject, "", "Noted, thanks.")
+				s.mail("share/ticket.eml", "RE: "+subject+" [Ticket 4412]", "", "Noted, thanks.")
 				s.mail("share/3.eml", "AW: RE: "+subject, "", "Noted, thanks.")
 				s.load("share")
 				s.remove("share/1.eml")
 				s.load("share")
 				s.mail("share/later/4.eml", "Fwd: "+subject, "", "Noted, thanks.")
 				s.load("share")
-				for _, id := range []string{"share/2.eml", "share/3.eml", "share/later/4.eml"} {
+				for _, id := range []string{"share/2.eml", "share/3.eml", "share/away.eml", "share/ticket.eml", "share/later/4.eml"} {
 					require.NotContains(t, s.shown(id), "schizophrenia")
 					require.Contains(t, s.shown(id), "Noted, thanks.")
 				}
@@ -287,7 +289,7 @@ func TestAFormIsHeldBackFromNewReaders(t *testing.T) {
 func TestAShortRetractedPhraseHoldsBackNothingByChance(t *testing.T) {
 	s := newSite(t)
 	s.mail("share/1.eml", "Your claim for water damage", "", "Please let me know. Thank you for your letter. Quill has cancer.")
-	s.mail("share/2.eml", "Claim", "", "Thank you for your letter.")
+	s.mail("share/2.eml", "Your claim for water damage", "", "Thank you for your letter.")
 	s.load("share")
 	require.NoError(t, s.Retract("share/1.eml"))
 	const innocent = "We have your claim for water damage. Please let me know if it is dry. Thank you for your letter."
@@ -324,4 +326,46 @@ func TestANewFileWaitsForTheMarksOfRetractedText(t *testing.T) {
 	s.load("share")
 	require.Contains(t, s.live(), "share/2.eml")
 	require.NotContains(t, s.shown("share/2.eml"), "arson")
+}
+
+// Customers all get one subject. One message is retracted, and later ones and their replies are served whole, also when the
+// cache spares the import reading the others.
+func TestAStandardSubjectIsServedThoughOneMessageWithItIsRetracted(t *testing.T) {
+	for _, subject := range []string{"Your motor claim with us", "Your Larkmoor Mutual motor insurance renewal is due soon"} {
+		s, options := newSite(t), importer.Options{CacheDir: t.TempDir()}
+		night := func() { _, err := s.try(options, "share"); require.NoError(t, err) }
+		for i := range 5 {
+			s.mail(fmt.Sprintf("share/%d.eml", i), subject, "", strings.Repeat(estimate(i), i+1)+"\n\n"+mailFooter)
+		}
+		night()
+		require.NoError(t, s.Retract("share/0.eml"))
+		for id, label := range map[string]string{"share/new.eml": "", "share/reply.eml": "RE: "} {
+			s.mail(id, label+subject, "", estimate(10+len(id))+"\n\n"+mailFooter)
+			night()
+			require.Equal(t, label+subject, s.live()[id].GetContent().GetTitle())
+			require.Contains(t, s.shown(id), "addressee")
+		}
+	}
+}
+
+func TestRetractedTextIsKnownWithoutItsSurroundingsAndItsLinks(t *testing.T) {
+	const secret, link = "Mr Dunwoody was convicted of arson in Leeds and did not declare it.", "https://news.example/a1"
+	const safe = "https://eur01.safelinks.protection.outlook.com/?url=https%3A%2F%2Fnews.example%2Fa1&data=05"
+	linked := func(address string) string { return strings.Replace(secret, "Leeds", "Leeds (see "+address+")", 1) }
+	for name, texts := range map[string][2]string{
+		"below a greeting":     {"Hi Ben,\n" + secret, "Ana told me that " + secret},
+		"after a firm's name":  {"He works for Harrow Haulage Ltd. " + secret, "Ana told me that " + secret},
+		"beside a greeting":    {"Hi Ben, " + secret, "> " + secret},
+		"with a wrapped link":  {linked(link), linked(safe)},
+		"with a replaced link": {linked(link), linked("https://protect.example/s/Xy12Ab")},
+	} {
+		s := newSite(t)
+		s.mail("share/1.eml", "Van", "", texts[0]+"\n\nRegards\nAna")
+		s.load("share")
+		require.NoError(t, s.Retract("share/1.eml"))
+		s.mail("share/2.eml", "Other", "", "So we refuse.\n\n"+texts[1])
+		s.load("share")
+		require.NotContains(t, s.shown("share/2.eml"), "arson", name)
+		require.Contains(t, s.shown("share/2.eml"), "we refuse", name)
+	}
 }

@@ -167,3 +167,29 @@ func TestAFileThatComesBackHasTakenNoTextThatWasRetractedFromIt(t *testing.T) {
 	holder, _ := s.holder("shared")
 	require.Equal(t, "hb/b.md", holder)
 }
+
+// A closing paragraph is deleted from a letter, and put back. Other letters serve it to the same readers, so there is nothing to lift.
+func TestAnUndoneEditStopsNoImportUnlessItsTextIsRestrictedElsewhere(t *testing.T) {
+	for _, isWalled := range []bool{false, true} {
+		s := openSite(t)
+		for _, name := range []string{"smith", "jones", "wu"} {
+			s.write("share/"+name+".md", name, "closing")
+		}
+		s.load("share")
+		s.write("share/smith.md", "smith")
+		s.load("share")
+		if isWalled {
+			s.wall("doc:share/wu.md")
+		}
+		s.write("share/smith.md", "smith", "closing")
+		s.write("share/canoe.md", "canoe")
+		_, err := s.try(importer.Options{}, "share")
+		require.Equal(t, isWalled, err != nil, err)
+		require.Equal(t, !isWalled, s.isServedToAna("share/canoe.md"))
+
+		s.write("share/jones.md", "jones", "closing", "news") // and one that is saved with an earlier date
+		s.backdate("share/jones.md")
+		_, err = s.try(importer.Options{}, "share")
+		require.Equal(t, isWalled, err != nil, err)
+	}
+}

@@ -1,10 +1,13 @@
 package importer_test
 
 import (
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/ingest/importer"
 )
 
 // Each import covers only a part of the folder, so none sees both ends of the move.
@@ -35,4 +38,21 @@ func TestWallsFollowTextBetweenPartsThatAreImportedAlone(t *testing.T) {
 			require.Contains(t, s.rows(), "doc:hb/b/main.md,blocked,user:ana")
 		})
 	}
+}
+
+func TestAWallMayNameAFolderThatIsStillEmpty(t *testing.T) {
+	s := openSite(t)
+	s.load("share")
+	require.NoError(t, os.MkdirAll(s.path("share/2026/CLM-2"), 0o700))
+	s.writeText("acl.csv", "object,relation,subject\nfolder:share/2026/CLM-2,blocked,user:ana\n")
+	s.write("share/CLM-1/glazier.md", "glazier")
+	s.load("share", "acl.csv")
+	require.True(t, s.isServedToAna("share/CLM-1/glazier.md"))
+	s.write("share/2026/CLM-2/first.md", "first")
+	s.load("share")
+	require.False(t, s.isServedToAna("share/2026/CLM-2/first.md"))
+
+	s.writeText("acl.csv", "object,relation,subject\nfolder:share/2026/CLM-3,blocked,user:ana\n")
+	_, err := s.try(importer.Options{}, "share", "acl.csv")
+	require.ErrorAs(t, err, new(*importer.MisspeltError))
 }

@@ -136,7 +136,7 @@ func (r *readings) note(item source.Item, doc *picketv1.Document) []tracecache.O
 		return nil
 	}
 	file, digest := r.byPath[item.At.File], fingerprint.Digest(doc)
-	reading := tracecache.Reading{Status: r.statusOf(file), IsConclusive: r.isConclusive(file), Digest: [16]byte(digest)}
+	reading := tracecache.Reading{Status: r.statusOf(file), IsConclusive: r.isConclusive(file), Digest: [16]byte(digest), Subject: tree.SubjectOf(doc)}
 	if doubts := item.Doubts(); len(doubts) > 0 {
 		r.remarks.set(file.ID, &tracecache.Note{Status: reading.Status, Doubts: doubts})
 	}

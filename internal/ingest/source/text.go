@@ -3,6 +3,7 @@ package source
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -75,8 +76,12 @@ func (r *Reader) Walk(folder string) (files []TextFile, others []string, err err
 	if err != nil {
 		return nil, nil, err
 	}
+	var denied DeniedError
 	err = fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
+		case err != nil && name != "." && errors.Is(err, fs.ErrPermission):
+			denied.Paths = append(denied.Paths, filepath.Join(folder, name))
+			return fs.SkipDir
 		case err != nil:
 			return fmt.Errorf("%s: %w", folder, err)
 		case name != "." && entry.IsDir() && (strings.HasPrefix(entry.Name(), ".") || IsSystemFolder(entry.Name())):
@@ -90,12 +95,26 @@ func (r *Reader) Walk(folder string) (files []TextFile, others []string, err err
 			return nil
 		}
 		info, err := entry.Info()
+		if above := path.Dir(name); above != "." && errors.Is(err, fs.ErrPermission) { // it may be listed, but not entered
+			denied.Paths = append(denied.Paths, filepath.Join(folder, above))
+			return fs.SkipDir
+		}
 		if err == nil {
 			files = append(files, TextFile{filepath.Join(folder, name), path.Join(filepath.Base(absolute), name), info.Size(), info.ModTime(), statusOf(info)})
 		}
 		return err
 	})
+	if err == nil && len(denied.Paths) > 0 {
+		err = &denied
+	}
 	return files, others, err
+}
+
+// A DeniedError names the folders that a walk may not open. It has found all files but theirs.
+type DeniedError struct{ Paths []string }
+
+func (e *DeniedError) Error() string {
+	return "permission is denied for " + strings.Join(e.Paths, ", ")
 }
 
 // Texts makes a document of each file. One that holds no text decodes to nil.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 )
 
 // A Reading is what a file was like when an import last loaded it. The cache has one only while loading that file again
@@ -21,16 +22,19 @@ type Reading struct {
 	// IsConclusive says that any change to what the file holds would change its status too.
 	IsConclusive bool
 	Digest       [16]byte
+	// Subject stands for that of a message.
+	Subject traceset.Trace
 }
 
-const readingSize = 8 + 1 + 16
+// A reading of release 0.4.0 has no subject.
+const readingSize, subjectSize = 8 + 1 + 16, 8
 
 func (r Reading) encode() []byte {
-	b := append(binary.BigEndian.AppendUint64(make([]byte, 0, readingSize), r.Status), 0)
+	b := append(binary.BigEndian.AppendUint64(make([]byte, 0, readingSize+subjectSize), r.Status), 0)
 	if r.IsConclusive {
 		b[8] = 1
 	}
-	return append(b, r.Digest[:]...)
+	return binary.BigEndian.AppendUint64(append(b, r.Digest[:]...), uint64(r.Subject))
 }
 
 // Readings returns those of all files, by id, as of now.
@@ -43,10 +47,13 @@ func (c *Cache) Readings(ctx context.Context) (readings map[string]Reading, err 
 			return err
 		}
 		return c.db.scan([]byte{fileKey}, func(id, b []byte) error {
-			if len(b) != readingSize {
+			if len(b) == readingSize { // its file is read again anyway
+				return nil
+			} else if len(b) != readingSize+subjectSize {
 				return errors.New("a reading is malformed")
 			}
-			readings[string(id)] = Reading{binary.BigEndian.Uint64(b), b[8] == 1, [16]byte(b[9:])}
+			subject := traceset.Trace(binary.BigEndian.Uint64(b[readingSize:]))
+			readings[string(id)] = Reading{binary.BigEndian.Uint64(b), b[8] == 1, [16]byte(b[9:]), subject}
 			return nil
 		})
 	})

@@ -233,3 +233,14 @@ func (m *matcher) findLeftBehind(folderMoves []Carry) map[string]string {
 	}
 	return found
 }
+
+// FolderAt returns the path of a folder on this machine that the import covers, with or without files.
+func (t *Tree) FolderAt(id string) (name string, isFolder bool) {
+	isCovered := slices.ContainsFunc(t.scopes, func(s scope) bool { return isWithin(id, s.id) })
+	name, isLocal := t.pathOf(id)
+	if !isCovered || !isLocal || path.Clean(id) != id || t.options.Share != nil {
+		return "", false
+	}
+	info, err := os.Lstat(name)
+	return name, err == nil && info.IsDir()
+}

@@ -37,7 +37,7 @@ func (m *matcher) findOldEditions() {
 // checkEdition withholds a file for a trace that it gains. isEdition remembers the pairs of losers and homes that are judged.
 func (m *matcher) checkEdition(t traceset.Trace, to string, isEdition map[Move]bool) {
 	w := m.whereabouts[t]
-	for _, h := range w.holders {
+	for _, h := range m.activeHolders(t) {
 		if !m.hasLost(h.ID, t, to) {
 			continue
 		}

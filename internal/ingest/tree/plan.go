@@ -197,7 +197,9 @@ func (t *Tree) covering() func(id string) (scope, bool) {
 	}
 	return func(id string) (found scope, ok bool) {
 		for ; id != "." && id != "/"; id = path.Dir(id) {
-			if s, is := byID[id]; is {
+			if t.denied[id] != "" {
+				return scope{}, false
+			} else if s, is := byID[id]; is {
 				found, ok = s, true // the outermost counts
 			}
 		}

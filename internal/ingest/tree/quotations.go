@@ -40,19 +40,20 @@ func (m *matcher) findQuotations() {
 	}
 }
 
-// lookUpPassages adds the whereabouts of the text that some files' matches have.
+// lookUpPassages finds the whereabouts of the text that some files' matches have, as a sentence or as a subject.
 func (m *matcher) lookUpPassages(ids []string) {
 	var wanted traceset.Set
 	for _, id := range ids {
 		wanted = append(wanted, tracesOfMatches(m.retracted.compared[id].matches)...)
 	}
-	wanted = slices.DeleteFunc(wanted.Tidy(), func(t traceset.Trace) bool { return m.whereabouts[t] != nil })
+	wanted = wanted.Tidy()
 	var found map[traceset.Trace][]Holder
 	if len(wanted) > 0 && m.err == nil {
 		found, _, m.err = m.catalog.Holders(m.ctx, wanted)
 	}
 	for _, t := range wanted {
 		m.whereabouts[t] = m.sortHolders(t, found[t])
+		m.whereabouts[t].servers = append(m.whereabouts[t].servers, m.retracted.starters[t]...)
 	}
 }
 
@@ -62,7 +63,7 @@ func (m *matcher) isServedAnywhere(match fingerprint.Match) bool {
 
 // isOnlyRetracted reports whether a match is a whole sentence, cell or subject that no file serves.
 func (m *matcher) isOnlyRetracted(match fingerprint.Match) bool {
-	return !m.isServedAnywhere(match) && (len(m.whereabouts[traces.OfFolded(match.Folded)].retractors) > 0 || match.IsAnsweredSubject)
+	return !m.isServedAnywhere(match) && (len(m.whereabouts[traces.OfFolded(match.Folded)].retractors) > 0 || match.IsSubject)
 }
 
 // settledFor returns the documents whose marks a file has or gets anyway, or that a person has freed it from.
@@ -113,7 +114,7 @@ func (m *matcher) quotationsOf(id string) (found []quotation) {
 // passage of its owner, or be a sentence or cell of the file, or be a sentence that ends one of the file's.
 func (m *matcher) isTelling(match fingerprint.Match, id string, isBesideLong bool) bool {
 	t := traces.OfFolded(match.Folded)
-	standsAlone := match.IsBounded || m.files[id].text.All.Has(t) || match.IsSentence() && match.EndsSentence
+	standsAlone := match.IsBounded || match.IsSubject || m.files[id].text.All.Has(t) || match.IsSentence() && match.EndsSentence
 	return isBesideLong && !m.isServedAnywhere(match) || standsAlone && (m.isOnlyRetracted(match) || m.isRetractedFromMissing(t))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -20,9 +21,9 @@ func (t *Tree) Note(doc *picketv1.Document) {
 	if f == nil {
 		return
 	}
-	f.chunks, f.digest = len(doc.GetChunks()), fingerprint.Digest(doc)
+	f.chunks, f.digest, f.subject = len(doc.GetChunks()), fingerprint.Digest(doc), SubjectOf(doc)
 	if stored.GetHasRetractions() {
-		f.envelopes = fingerprint.Envelopes(doc.GetChunks())
+		f.envelopes = fingerprint.Envelopes(doc)
 	}
 	switch {
 	case !isVacant(stored) && len(stored.GetSketch()) > 0 && bytes.Equal(f.digest, stored.GetDigest()):
@@ -35,8 +36,9 @@ func (t *Tree) Note(doc *picketv1.Document) {
 }
 
 // NoteUnchanged is Note for a file that is known to hold what its document does.
-func (t *Tree) NoteUnchanged(id string) {
+func (t *Tree) NoteUnchanged(id string, subject traceset.Trace) {
 	f, stored := t.files[id], t.stored[id]
+	f.subject = subject
 	f.chunks, f.digest, f.sketch = int(stored.GetChunks()), stored.GetDigest(), sketchOf(stored)
 }
 

@@ -26,6 +26,8 @@ type retractedText struct {
 	givers map[string][]string
 	// threads has the subjects of the owners that are messages.
 	threads map[string]bool
+	// starters is what findStarters returns.
+	starters map[traceset.Trace][]string
 	// compared has each file that has been.
 	compared map[string]comparison
 }
@@ -76,10 +78,10 @@ func (m *matcher) indexRetracted() {
 		}
 		sets[i] = fingerprint.Union(sets[i], sets[i].Subjects(m.files[id].envelopes))
 		for _, envelope := range m.files[id].envelopes {
-			r.threads[fingerprint.ThreadOf(envelope)] = true
+			r.threads[string(fingerprint.SubjectIn(envelope).Folded)] = true
 		}
 	}
-	r.index = fingerprint.NewIndex(sets)
+	r.index, r.starters = fingerprint.NewIndex(sets), m.findStarters()
 }
 
 // compareWithRetracted finds the retracted text that some files gain. It reads them again, since no import keeps their text.
@@ -120,9 +122,7 @@ func (r *retractedText) compare(doc *picketv1.Document, own, forms, stock traces
 	if c.matches, c.complete = r.index.Find(doc); len(c.matches) == 0 {
 		return c
 	}
-	thread := fingerprint.AnsweredThread(doc.GetTitle())
-	c.isReply = thread != "" && r.threads[thread] || slices.ContainsFunc(c.matches, func(m fingerprint.Match) bool { return m.IsAnsweredSubject })
-	if !c.isReply {
+	if c.isReply = r.isReply(doc, c.matches); !c.isReply {
 		own = own.Union(forms)
 	}
 	c.matches = withoutSpared(r.index, doc, c.matches, own, stock)

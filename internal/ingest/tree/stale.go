@@ -100,7 +100,7 @@ func (p *Plan) Doubts(stale []string) (map[string]string, error) {
 		for _, t := range gained {
 			w := m.whereabouts[t]
 			others := slices.DeleteFunc(slices.Clone(w.keepers), func(other string) bool { return other == id || isBack && !w.retractors[other] })
-			if len(others) > 0 && (len(w.keepers) <= fewHolders || !m.isOpen(t, id, nil)) {
+			if len(others) > 0 && (!m.isOpen(t, id, nil) || len(w.keepers) <= fewHolders && m.mayLiftAny(others, id)) {
 				doubts[id] = fmt.Sprintf("it brings back text that is in %q, which may be restricted", others[0])
 			}
 		}
@@ -111,7 +111,12 @@ func (p *Plan) Doubts(stale []string) (map[string]string, error) {
 	return doubts, m.err
 }
 
-// fewHolders is how many files may have a sentence that makes a stale file doubtful, though it is open now.
+// mayLiftAny reports whether a file could undo a restriction of some others. While it has no viewers, nothing shows that they are theirs.
+func (m *matcher) mayLiftAny(others []string, id string) bool {
+	return len(m.viewersToCome(id)) == 0 || m.anyMayRestrict(others, id)
+}
+
+// fewHolders is how many files may have a sentence that is no form. If one of so few is restricted, it counts though another serves it.
 const fewHolders = 2
 
 // Deletions returns the part of a plan that is safe even if Doubts refuses the rest: the files that have gone, and have left

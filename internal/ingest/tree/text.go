@@ -134,7 +134,7 @@ func (m *matcher) resumeTransfers(t traceset.Trace, to string) (siblings []strin
 		return nil // it has had the trace, so the transfers were finished
 	}
 	var givers []string
-	for _, h := range w.holders {
+	for _, h := range m.activeHolders(t) {
 		if h.Roles&traces.Given == 0 {
 			continue
 		}
@@ -164,9 +164,10 @@ func (m *matcher) followTrace(t traceset.Trace, to string, siblings []string) {
 		m.checkOutside(t)
 	}
 	m.linkLosers(w.losers, t, to) // open or not: the file that served it may be the one that loses it
-	for _, from := range w.keepers {
-		if m.isRenamed(from) && m.hasText(from) && !m.has(from).Has(t) { // it has been put aside, and its id rewritten
-			m.linkLosers([]string{from}, t, to)
+	for _, h := range m.activeHolders(t) {
+		isPutAside := m.isRenamed(h.ID) && m.hasText(h.ID) && !m.has(h.ID).Has(t) // and its id rewritten
+		if isPutAside && slices.Contains(w.keepers, h.ID) {
+			m.linkLosers([]string{h.ID}, t, to)
 		}
 	}
 	if !isOpen {

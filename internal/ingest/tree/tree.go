@@ -21,6 +21,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -71,6 +72,8 @@ type Tree struct {
 	unsupported map[string]string
 	// damaged has the ids of the files that can't be decoded. Those with a document are not among files.
 	damaged map[string]bool
+	// denied has, by id, the paths of the folders that can't be opened.
+	denied map[string]string
 	// stored has the records that have been read, of documents that are or may be files.
 	stored map[string]*picketv1.StoredDocument
 	// renamed is that of the share.
@@ -97,6 +100,8 @@ type file struct {
 	sketch, earlierSketch fingerprint.Sketch
 	// text is empty if the file is as it is stored.
 	text traces.Text
+	// subject is what SubjectOf returns.
+	subject traceset.Trace
 	// envelopes has the chunks that name a message's subject, if text has been retracted from its document.
 	envelopes []*picketv1.Chunk
 	// releaseChunks is how many release 0.1.0 would have made. It is 0 until it is needed.
@@ -147,7 +152,7 @@ func (t *Tree) add(ctx context.Context, p place) error {
 	var others []string
 	if !p.isFile {
 		var err error
-		if files, others, err = t.options.Reader.Walk(p.given); err != nil {
+		if files, others, err = t.walk(p); err != nil {
 			return err
 		}
 		t.Others = append(t.Others, others...)

@@ -20,6 +20,8 @@ type whereabouts struct {
 	// unchecked is the keepers whose files can't be read from here. It is set by checkOutside.
 	unchecked []string
 	isChecked bool
+	// active is what activeHolders has found.
+	active *[]Holder
 	// source is what soleSource has found.
 	source *string
 	// isForm is what the method of that name has found for the file lastAsked.
@@ -152,6 +154,19 @@ func (m *matcher) presentPlaces(w *whereabouts) (ids []string) {
 	}
 	// A rename that has given its id to another file leaves the trace with its new one.
 	return slices.DeleteFunc(besides("", ids), func(id string) bool { return others[id] || m.stored[id] == nil || m.wasRenamed(id) })
+}
+
+// activeHolders returns those of a trace's holders that text has ever left or been copied from, or whose files move now. Each new
+// file goes through them, and a footer may have a hundred thousand others.
+func (m *matcher) activeHolders(t traceset.Trace) []Holder {
+	w := m.whereabouts[t]
+	if w.active == nil {
+		w.active = new(slices.DeleteFunc(slices.Clone(w.holders), func(h Holder) bool {
+			doc := m.stored[h.ID]
+			return len(doc.GetTransfers()) == 0 && !m.gone[h.ID] && m.movedTo[h.ID] == "" && !isVacant(doc) && (!m.hasText(h.ID) || m.isUnchanged(h.ID))
+		}))
+	}
+	return *w.active
 }
 
 // checkOutside looks whether the keepers that the import doesn't cover still have a trace, so that it doesn't matter

@@ -6,32 +6,29 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // An Index finds the retracted text of many documents in any other, in a time that depends only on the length of that.
-// It searches as Marks.Find does, but only for whole chunks, sentences and cells. What is in doubt even within its own
-// document, such as a clause between commas or a sentence that is cut off, would be in too many others by chance.
+// It searches as Marks.Find does, but not for what would be in too many other documents by chance: a word of a row, the
+// start of a sentence that is cut off, or a clause within another sentence.
 //
 // It is safe for concurrent use.
 type Index struct {
 	wanted *markIndex
 	// owners has, for each of the wanted marks, the first of the sets that has it.
 	owners []int32
-	// isGuess says of each that no set is sure of its text's bounds.
-	isGuess []bool
-	inner   *openingIndex
+	// certainties has, for each, the most that any set knows of its text's bounds.
+	certainties []certainty
+	inner       *openingIndex
 }
 
 // mostIndexedNumbers bounds the small numbers in a passage of which some are tried as footnotes' marks. Among millions of
 // marks many open as a table does by chance, and each would be tried without every choice of that table's numbers.
 const mostIndexedNumbers = 5
-
-// longPart is the letters from which a guessed part of a sentence counts within another. Contracts are full of shorter ones,
-// such as "without the prior written consent of the other party".
-const longPart = 2 * phraseSize
 
 // A Match is marked text that a document has.
 type Match struct {
@@ -41,8 +38,10 @@ type Match struct {
 	Folded []byte
 	// EndsSentence says that one of the document's sentences ends where the text does, and IsBounded that one also begins with it.
 	EndsSentence, IsBounded bool
-	// IsAnsweredSubject says that the document answers or forwards a message with the text as its subject.
-	IsAnsweredSubject bool
+	// IsSubject says that the document is a message, whose subject is the text with any labels and tags.
+	IsSubject bool
+	// opensLikeSentence says that its first word may be a sentence's.
+	opensLikeSentence bool
 }
 
 // IsShort reports whether the text has under 40 letters, as headings and stock phrases do.
@@ -54,11 +53,35 @@ func (m Match) IsSentence() bool { return m.Mark.Kind() == markset.Sentence }
 // NewIndex leaves out the marks that the sets have from quotations, since the text's first owner has them too.
 func NewIndex(sets []Marks) *Index {
 	return newIndex(sets, func(m mark) bool {
-		return !isQuoted(m) && m.Kind() != markset.Clause && m.Length() >= markset.ShortSentence
+		return !isQuoted(m) && m.Length() >= markset.ShortSentence && (m.Kind() != markset.Clause || m.Length() >= phraseSize)
 	})
 }
 
-func isGuessed(m mark) bool { return m.Kind()&markset.Guessed != 0 }
+// A certainty says how sure it is that marked text was a whole sentence, cell or chunk.
+type certainty uint8
+
+const (
+	betweenCommas certainty = iota
+	guessed
+	undoubted
+)
+
+func certaintyOf(m mark) certainty {
+	switch {
+	case m.Kind() == markset.Clause:
+		return betweenCommas
+	case m.Kind()&markset.Guessed != 0:
+		return guessed
+	}
+	return undoubted
+}
+
+// admits reports whether a match is more than chance. A part of a sentence always is where it stands alone. Within another, it
+// must be long or read as a sentence: contracts are full of such parts as "without the prior written consent of the other party".
+func (c certainty) admits(m Match) bool {
+	readsAsSentence := m.IsSentence() && m.opensLikeSentence && !m.IsShort()
+	return c == undoubted || m.IsBounded || c == guessed && (readsAsSentence || len(m.Folded) >= 2*phraseSize)
+}
 
 func newIndex(sets []Marks, counts func(mark) bool) *Index {
 	total := 0
@@ -76,10 +99,10 @@ func newIndex(sets []Marks, counts func(mark) bool) *Index {
 			}
 			if at := x.wanted.placeOf(m); at < 0 {
 				x.wanted.add(m)
-				x.owners, x.isGuess = append(x.owners, int32(owner)), append(x.isGuess, isGuessed(stored))
+				x.owners, x.certainties = append(x.owners, int32(owner)), append(x.certainties, certaintyOf(stored))
 				outlines.add(outlineOf(m))
-			} else if x.isGuess[at] && !isGuessed(stored) {
-				x.owners[at], x.isGuess[at] = int32(owner), false
+			} else if certaintyOf(stored) > x.certainties[at] {
+				x.owners[at], x.certainties[at] = int32(owner), certaintyOf(stored)
 			}
 		}
 	}
@@ -92,7 +115,9 @@ func (f *finder) isOfIndex() bool { return f.matches != nil }
 func (f *finder) noteMatch(m mark, text []byte, passage span) {
 	match, isKnown := f.matches[m]
 	if !isKnown {
-		match = Match{Mark: m, Folded: slices.Clone(text)}
+		size := slices.Index(f.gaps[passage.start+1:], betweenWords) + 1
+		first := string(f.text[passage.start : passage.start+size])
+		match = Match{Mark: m, Folded: slices.Clone(text), opensLikeSentence: !joiners[first] && !linkers[first] || first == "a" || isOpener(first)}
 	}
 	_, begins := slices.BinarySearch(f.sentenceEnds, passage.start)
 	_, ends := slices.BinarySearch(f.sentenceEnds, passage.end)
@@ -100,6 +125,9 @@ func (f *finder) noteMatch(m mark, text []byte, passage span) {
 	match.IsBounded = match.IsBounded || ends && (begins || passage.start == 0)
 	f.matches[m] = match
 }
+
+// isOpener takes a folded word.
+func isOpener(word string) bool { return openers[strings.ToUpper(word[:1])+word[1:]] }
 
 // IsEmpty reports whether no document has a match.
 func (x *Index) IsEmpty() bool { return len(x.owners) == 0 }
@@ -127,12 +155,10 @@ func (x *Index) Find(doc *picketv1.Document) (matches []Match, complete bool) {
 	matches = slices.SortedFunc(maps.Values(f.matches), func(a, b Match) int {
 		return cmp.Or(cmp.Compare(len(b.Folded), len(a.Folded)), bytes.Compare(a.Mark[:], b.Mark[:]))
 	})
-	matches = slices.DeleteFunc(matches, func(m Match) bool {
-		return x.isGuess[x.wanted.placeOf(m.Mark)] && !m.IsBounded && len(m.Folded) < longPart
-	})
-	answered := markSubject(answeredSubject(doc.GetTitle()))
+	matches = slices.DeleteFunc(matches, func(m Match) bool { return !x.certainties[x.wanted.placeOf(m.Mark)].admits(m) })
+	isMessage := len(matches) > 0 && len(SubjectOf(doc).Folded) > 0
 	for i, m := range matches {
-		matches[i].IsAnsweredSubject = slices.Contains(answered, m.Mark)
+		matches[i].IsSubject = isMessage && m.IsSentence() && isSetApartIn(doc.GetTitle(), m.Folded)
 		matches[i].Owner = int(x.owners[x.wanted.placeOf(m.Mark)])
 	}
 	return matches, f.left >= 0
@@ -145,5 +171,5 @@ func (m Marks) Has(match Match) bool {
 			return true
 		}
 	}
-	return m.hasAs(match.Mark, markset.EarlierAnywhere, markset.EarlierSentence)
+	return m.hasAs(match.Mark, markset.EarlierAnywhere, markset.EarlierSentence, markset.Clause)
 }

@@ -1,7 +1,6 @@
 package fingerprint
 
 import (
-	"slices"
 	"strings"
 	"unicode"
 
@@ -17,6 +16,9 @@ var (
 	// spelledLink is an address that stands beside its words, or the place of a picture. Wrapping may break either.
 	spelledLink = lazy.NewRegexp(`(?i)<\s*` + addressStart + `[^<>]*>|\[\s*(?:` + addressStart + `|image:|signature_\d)[^\[\]]*\]|` +
 		`\(\s*` + addressStart + `[^()\s]*(?:\n[^()\s]+)*\s*\)`)
+	// bareLink is an address among a sentence's words. Mail filters rewrite those, and wrappedLink has the address that one stands for.
+	bareLink    = lazy.NewRegexp(`(?i)\b(?:https?://|www\.)[^\s<>]*[^\s<>.,;:!?)\]"”']`)
+	wrappedLink = lazy.NewRegexp(`(?i)^https?://[^/]+/(?:\S*?[?&](?:url|u|q|a)=(https?(?:%3A|:)[^&]*)|v3/__(\S+?)__;)`)
 	// initials come before the mark of a quotation, as in "AB> ".
 	initials = lazy.NewRegexp(`(?m)^[ \t>|]*(?:\pL[\pL\d._-]{0,15}>+[ \t]*)+`)
 )
@@ -35,6 +37,11 @@ func withoutMailSigns(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
 	if len(others) > 0 {
 		chunks = others[0]
 	}
+	for _, replace := range []func(string) string{unwrappedLink, func(string) string { return " " }} {
+		if other, changed := rewritten(chunks, func(text string) string { return withBareLinks(text, replace) }); changed {
+			others = append(others, other)
+		}
+	}
 	if joined, changed := withoutAnswers(chunks); changed {
 		others = append(others, joined)
 	}
@@ -49,6 +56,20 @@ func withoutLinksAndInitials(text string) string {
 		text = spelledLink.ReplaceAllString(text, " ")
 	}
 	return text
+}
+
+func withBareLinks(text string, replace func(string) string) string {
+	if !strings.Contains(text, "://") && !strings.Contains(text, "www.") {
+		return text
+	}
+	return bareLink.ReplaceAllStringFunc(text, replace)
+}
+
+func unwrappedLink(link string) string {
+	if parts := wrappedLink.FindStringSubmatch(link); parts != nil {
+		return percentDecoded(parts[1]) + parts[2]
+	}
+	return link
 }
 
 func mayHaveInitials(text string) bool { return strings.Contains(text, ">") }
@@ -108,75 +129,4 @@ func withoutAnswers(chunks []*picketv1.Chunk) (joined []*picketv1.Chunk, changed
 // breaksOff tells a quoted line, which is about as long as a line can be, from a short answer without a full stop.
 func breaksOff(paragraph string) bool {
 	return !markset.EndsWithStop(paragraph) && markset.CountWords(paragraph) >= markset.RemarkWords
-}
-
-// A message's first chunk is one sentence of its reader's making, which ends with the subject. A reply repeats only that.
-var (
-	envelope    = lazy.NewRegexp(`(?s)(?:\bon \d{4}-\d\d-\d\d at \d\d:\d\d UTC|^Message(?: (?:from|to) .*?)??) about (.+)$`)
-	replyLabels = lazy.NewRegexp(`^(?i:(?:(?:re|fwd?|aw|wg|sv|vs|tr|rv|antw|r|i)(?:\[\d+\])? ?:|\[[^\]]{1,20}\])\s*)+`)
-)
-
-func subjectIn(text string) string {
-	if !strings.Contains(text, " UTC about ") && !strings.HasPrefix(text, "Message ") {
-		return ""
-	}
-	if found := envelope.FindStringSubmatch(text); found != nil {
-		return found[1]
-	}
-	return ""
-}
-
-// markSubject marks a subject and its sentences. Few words name a matter, and say nothing of it.
-func markSubject(subject string) (marks []mark) {
-	if subject == "" {
-		return nil
-	}
-	subject = replyLabels.ReplaceAllString(subject, "")
-	for _, part := range slices.AppendSeq([]string{subject}, sureSentences(subject)) {
-		if m := markPassage(part, markset.Sentence); m.Length() >= markset.ShortSentence && markset.CountWords(part) >= markset.StatementWords {
-			marks = append(marks, m)
-		}
-	}
-	return marks
-}
-
-// answeredSubject returns what follows the labels in the title of a reply or a forward, and otherwise "".
-func answeredSubject(title string) string {
-	if !strings.Contains(title, ":") {
-		return ""
-	}
-	if subject := replyLabels.ReplaceAllString(title, ""); strings.Contains(title[:len(title)-len(subject)], ":") {
-		return subject
-	}
-	return ""
-}
-
-// ThreadOf names the thread of a message, by one of its Envelopes.
-func ThreadOf(envelope *picketv1.Chunk) string {
-	return string(fold(replyLabels.ReplaceAllString(subjectIn(envelope.GetText()), "")))
-}
-
-// AnsweredThread names the thread that a title answers or forwards, or returns "".
-func AnsweredThread(title string) string { return string(fold(answeredSubject(title))) }
-
-// Envelopes returns the chunks that name a subject: a message's first, and those of the messages that are attached to it.
-func Envelopes(chunks []*picketv1.Chunk) []*picketv1.Chunk {
-	var found []*picketv1.Chunk
-	for _, chunk := range chunks {
-		if subjectIn(chunk.GetText()) != "" {
-			found = append(found, chunk)
-		}
-	}
-	return found
-}
-
-// Subjects returns the marks of the subjects whose whole chunks are marked, as far as the set lacks them. Release 0.4.0 made none.
-func (m Marks) Subjects(chunks []*picketv1.Chunk) Marks {
-	var marks []mark
-	for _, chunk := range Envelopes(chunks) {
-		if m.hasCurrent(markPassage(chunk.GetText(), markset.Anywhere)) {
-			marks = append(marks, markSubject(subjectIn(chunk.GetText()))...)
-		}
-	}
-	return setOf(marks).Without(m)
 }

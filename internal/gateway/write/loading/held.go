@@ -23,6 +23,9 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 		// Whoever lifts the unknown text vouches only for what the file has then.
 		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, chunks)).Without(l.past.marks)
 	}
+	if len(held) > 0 {
+		l.next.Marks = fingerprint.Union(l.next.Marks, l.past.marks.Subjects(fingerprint.Envelopes(l.doc)))
+	}
 	if held, err = l.holdUnmarkedParts(ctx, held); err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (l *load) learnParts() {
 	if l.past.marks.LackParts() {
 		l.next.Marks = l.past.marks.Missing(slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)), l.past.space)
 	}
-	l.next.Marks = fingerprint.Union(l.next.Marks, l.past.marks.Subjects(l.doc.GetChunks()))
+	l.next.Marks = fingerprint.Union(l.next.Marks, l.past.marks.Subjects(fingerprint.Envelopes(l.doc)))
 }
 
 // markEdit marks the text that a file has while it is retracted as a whole. That is never stored, so only this load can.

@@ -1,0 +1,106 @@
+package fingerprint
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
+	"larkmoor.example/picket/internal/schema/markset"
+)
+
+// A message's first chunk, its envelope, is one sentence of its reader's making, which ends with the subject. A reply repeats only that.
+
+var (
+	envelope    = lazy.NewRegexp(`(?s)(?:\bon \d{4}-\d\d-\d\d at \d\d:\d\d UTC|^Message(?: (?:from|to) .*?)??) about (.+)$`)
+	replyLabels = lazy.NewRegexp(`^(?i:(?:(?:re|res|fwd?|aw|wg|sv|vs|tr|rv|enc|odp|antw|r|i|ext|external|回复|答复|转发)(?:\[\d+\])? ?[:：]|\[[^\]]{1,20}\])\s*)+`)
+)
+
+func subjectIn(text string) string {
+	if !strings.Contains(text, " UTC about ") && !strings.HasPrefix(text, "Message ") {
+		return ""
+	}
+	if found := envelope.FindStringSubmatch(text); found != nil {
+		return found[1]
+	}
+	return ""
+}
+
+// markSubject marks a subject and its sentences. Few words name a matter, and say nothing of it.
+func markSubject(subject string) (marks []mark) {
+	if subject == "" {
+		return nil
+	}
+	subject = replyLabels.ReplaceAllString(subject, "")
+	for _, part := range slices.AppendSeq([]string{subject}, sureSentences(subject)) {
+		if m := markPassage(part, markset.Sentence); m.Length() >= markset.ShortSentence && markset.CountWords(part) >= markset.StatementWords {
+			marks = append(marks, m)
+		}
+	}
+	return marks
+}
+
+// A Subject is the folded subject of a message, without the labels of replies and forwards.
+type Subject struct {
+	Folded []byte
+	// IsAnswer says that it had such a label.
+	IsAnswer bool
+}
+
+func subjectOf(written string) Subject {
+	bare := replyLabels.ReplaceAllString(written, "")
+	return Subject{fold(bare), strings.ContainsAny(written[:len(written)-len(bare)], ":：")}
+}
+
+// SubjectOf returns the zero Subject unless a document is a message.
+func SubjectOf(doc *picketv1.Document) Subject {
+	if chunks := doc.GetChunks(); len(chunks) == 0 || !strings.HasPrefix(chunks[0].GetText(), "Message ") || doc.GetTitle() == "" {
+		return Subject{}
+	}
+	return subjectOf(doc.GetTitle())
+}
+
+// SubjectIn takes one of a document's Envelopes.
+func SubjectIn(envelope *picketv1.Chunk) Subject { return subjectOf(subjectIn(envelope.GetText())) }
+
+// isSetApartIn reports whether only labels and tags stand around some folded text in a title, whichever program has added those.
+func isSetApartIn(title string, text []byte) bool {
+	bounds := []int{0}
+	var all []byte
+	for piece := range strings.FieldsFuncSeq(title, func(r rune) bool { return strings.ContainsRune(":：[]()<>{}*|#-–—\"“”", r) }) {
+		all = append(all, fold(piece)...)
+		bounds = append(bounds, len(all))
+	}
+	return slices.ContainsFunc(bounds, func(start int) bool {
+		return bytes.HasPrefix(all[start:], text) && slices.Contains(bounds, start+len(text))
+	})
+}
+
+// Envelopes returns the chunks that name a subject, in either of a document's readings: a message's first, and those of the
+// messages that are attached to it.
+func Envelopes(doc *picketv1.Document) (found []*picketv1.Chunk) {
+	add := func(text string) {
+		if subjectIn(text) != "" {
+			found = append(found, &picketv1.Chunk{Text: text})
+		}
+	}
+	for _, chunk := range doc.GetChunks() {
+		add(chunk.GetText())
+	}
+	for _, passage := range doc.GetEarlierReading().GetPassages() {
+		add(passage.GetText())
+	}
+	return found
+}
+
+// Subjects returns the marks of the subjects whose whole envelopes are marked, as far as the set lacks them. Release 0.4.0 made none.
+func (m Marks) Subjects(envelopes []*picketv1.Chunk) Marks {
+	var marks []mark
+	for _, chunk := range envelopes {
+		if whole := markPassage(chunk.GetText(), markset.Anywhere); m.hasAs(whole, markset.Anywhere, markset.Figures) {
+			marks = append(marks, markSubject(subjectIn(chunk.GetText()))...)
+		}
+	}
+	return setOf(marks).Without(m)
+}
