@@ -363,9 +363,28 @@ func TestRetractedTextIsKnownWithoutItsSurroundingsAndItsLinks(t *testing.T) {
 		s.mail("share/1.eml", "Van", "", texts[0]+"\n\nRegards\nAna")
 		s.load("share")
 		require.NoError(t, s.Retract("share/1.eml"))
-		s.mail("share/2.eml", "Other", "", "So we refuse.\n\n"+texts[1])
+		s.mail("share/2.eml", "Other", "", texts[1]+" So we refuse.")
 		s.load("share")
 		require.NotContains(t, s.shown("share/2.eml"), "arson", name)
 		require.Contains(t, s.shown("share/2.eml"), "we refuse", name)
+	}
+}
+
+// The files that serve a retracted sentence lose it on the night when a new one repeats it.
+func TestCopiesThatGoMakeNoForm(t *testing.T) {
+	for _, secret := range []string{arson, "Quill has terminal cancer."} {
+		s := newSite(t)
+		for i := range 5 {
+			s.writeText(fmt.Sprintf("share/copies/%d.txt", i), prose(fmt.Sprint(i))+"\n\n"+secret)
+		}
+		s.load("share")
+		require.NoError(t, s.Retract("share/copies/0.txt"))
+		s.remove("share/copies/1.txt")
+		for i := 2; i < 5; i++ {
+			s.write(fmt.Sprintf("share/copies/%d.txt", i), fmt.Sprint(i))
+		}
+		s.writeText("share/new/letter.txt", prose("own")+"\n\nWe hear that "+secret)
+		s.load("share")
+		require.NotContains(t, s.shown("share/new/letter.txt"), secret)
 	}
 }

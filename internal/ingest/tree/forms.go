@@ -15,13 +15,24 @@ import (
 
 func (m *matcher) isForm(t traceset.Trace, id string) bool {
 	w := m.whereabouts[t]
-	if w == nil || len(w.servers) <= fewHolders {
+	if w == nil || m.lastingServers(t) <= fewHolders {
 		return false
 	}
 	if w.lastAsked != id { // it is asked for each of the trace's holders in turn
-		w.lastAsked, w.isForm = id, m.isOpen(t, id, nil)
+		w.lastAsked, w.isForm = id, m.isOpen(t, id, func(server string) bool { return m.lost[server].Has(t) })
 	}
 	return w.isForm
+}
+
+// lastingServers counts the files that serve a trace, and don't lose it in this import.
+func (m *matcher) lastingServers(t traceset.Trace) int {
+	w := m.whereabouts[t]
+	if len(w.servers) == 0 {
+		return 0
+	} else if w.lasting == nil {
+		w.lasting = new(len(slices.DeleteFunc(slices.Clone(w.servers), func(id string) bool { return m.lost[id].Has(t) })))
+	}
+	return *w.lasting
 }
 
 // sparedAmong returns the forms among some traces, but for those of missing files.

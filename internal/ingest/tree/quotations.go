@@ -58,7 +58,7 @@ func (m *matcher) lookUpPassages(ids []string) {
 }
 
 func (m *matcher) isServedAnywhere(match fingerprint.Match) bool {
-	return len(m.whereabouts[traces.OfFolded(match.Folded)].servers) > 0
+	return m.lastingServers(traces.OfFolded(match.Folded)) > 0
 }
 
 // isOnlyRetracted reports whether a match is a whole sentence, cell or subject that no file serves.

@@ -20,8 +20,9 @@ type whereabouts struct {
 	// unchecked is the keepers whose files can't be read from here. It is set by checkOutside.
 	unchecked []string
 	isChecked bool
-	// active is what activeHolders has found.
-	active *[]Holder
+	// lasting and active are what lastingServers and activeHolders have found.
+	lasting *int
+	active  *[]Holder
 	// source is what soleSource has found.
 	source *string
 	// isForm is what the method of that name has found for the file lastAsked.

@@ -134,7 +134,7 @@ func (m Marks) SetApart(doc *picketv1.Document) {
 // cutIntoSentences returns pieces that make up the whole text. Each has words, and an item or a row has its own first sign.
 func cutIntoSentences(text string) (pieces []string) {
 	start, end := 0, 0
-	for whole := range sureSentences(text) {
+	for whole := range sentencesOf(text) {
 		end += len(whole)
 		cut := end
 		if line := strings.LastIndexByte(whole, '\n'); line >= 0 && len(fold(whole[line:])) == 0 {
