@@ -78,6 +78,7 @@ type node struct {
 	// sweepWanted rings when somebody waits for a purge.
 	sweepWanted bell
 	purges      purges
+	puts        putsUnderWay
 	// strays counts the blobs of other histories, as of the last sweep.
 	strays atomic.Int64
 	// eraseFailure points to the error, perhaps nil, with which the last sweep erased.

@@ -21,7 +21,10 @@ type purges struct {
 
 // A purgeWait is what must happen on this node before it calls a purge done.
 type purgeWait struct {
-	// sweep is the first to begin after the node had applied the purge. All the unnamed content that it finds must go.
+	// put is the last to begin before the node had applied the purge.
+	put int64
+	// sweep is the first to begin after the puts up to that one had ended, or 0 until they have. All the unnamed content that
+	// it finds must go.
 	sweep int64
 	// erasure is the count of the shard's erasures that ends the wait, or 0 while there is content.
 	erasure int64
@@ -46,13 +49,15 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 		partitions.Add(keys.Partition(doc))
 		hashes[keys.Hash(doc)] = true
 	}
+	var puts putCounts
+	puts, resp.Content = n.puts.look(hashes) // first, since a put that ends meanwhile is in the table
 	n.blobs.Each(partitions, func(page []blobstore.Held) {
 		for _, held := range page {
 			resp.Content = resp.Content || hashes[held.Slot.Doc]
 		}
 	})
-	n.purges.answer(purge{v.replica, strings.Join(req.Documents, "\x00"), req.Revision}, n.exchange.Load().Downloads(), resp)
-	if failure := n.eraseFailure.Load(); failure != nil && *failure != nil {
+	n.purges.answer(purge{v.replica, strings.Join(req.Documents, "\x00"), req.Revision}, n.exchange.Load().Downloads(), puts, resp)
+	if n.erasureDebt(v.stats()) != "" {
 		resp.Erased = false
 	}
 	if !resp.Erased {
@@ -63,7 +68,7 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 
 // answer completes a response that says whether the documents themselves have content. It counts on each sweep
 // beginning with an erasure, so the sweep that overwrote the content has ended too.
-func (p *purges) answer(asked purge, downloads int64, resp *wire.RemainsResponse) {
+func (p *purges) answer(asked purge, downloads int64, puts putCounts, resp *wire.RemainsResponse) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.waiting == nil || len(p.waiting) > mostPurges {
@@ -71,10 +76,14 @@ func (p *purges) answer(asked purge, downloads int64, resp *wire.RemainsResponse
 	}
 	r, wait := asked.replica, p.waiting[asked]
 	if wait == nil {
-		wait = &purgeWait{sweep: r.unnamed.begun.Load() + 1}
+		wait = &purgeWait{put: puts.begun}
 		p.waiting[asked] = wait
 	}
-	if resp.Content = resp.Content || r.unnamed.cleared.Load() < wait.sweep; resp.Content {
+	if wait.sweep == 0 && puts.ended >= wait.put {
+		wait.sweep = r.unnamed.begun.Load() + 1
+	}
+	resp.Content = resp.Content || wait.sweep == 0 || r.unnamed.cleared.Load() < wait.sweep
+	if resp.Content {
 		wait.erasure = 0
 		return
 	}

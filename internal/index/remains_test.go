@@ -20,7 +20,7 @@ func TestACopiedSegmentReopensAPurge(t *testing.T) {
 	var asked purges
 	isErased := func(downloads int64) bool {
 		resp := &wire.RemainsResponse{}
-		asked.answer(purge{replica: r}, downloads, resp)
+		asked.answer(purge{replica: r}, downloads, putCounts{}, resp)
 		return resp.Erased
 	}
 	awaitErased := func(downloads int64) {

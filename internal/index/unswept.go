@@ -62,6 +62,7 @@ func (u *unswept) take(sweep int) (due func(blobstore.Held) bool) {
 
 // putBlobs stores blobs, and has the next sweep look at them.
 func (n *node) putBlobs(tag blobstore.Tag, blobs []content.Blob) error {
+	defer n.puts.begin(blobs)()
 	defer n.unswept.notePut(tag.Epoch)
 	return n.blobs.Put(tag, blobs)
 }

@@ -191,9 +191,9 @@ func (n *node) faults(stats shard.Stats) (faults []string) {
 			"if the disk is at fault, free some space or replace it; it tries again within a minute",
 			stats.WordlessRows, stats.WordsFailure))
 	}
-	if err := n.eraseFailure.Load(); err != nil && *err != nil {
-		faults = append(faults, fmt.Sprintf("can't erase retracted or superseded text (%v): "+
-			"free some space or replace the disk; it tries again within a staging epoch", *err))
+	if debt := n.erasureDebt(stats); debt != "" {
+		faults = append(faults, fmt.Sprintf("can't erase retracted or superseded text (%s): "+
+			"free some space or replace the disk; it tries again within a staging epoch", debt))
 	}
 	if lost := n.view.Load().lostRetractions; lost > 0 {
 		faults = append(faults, fmt.Sprintf("%d documents have erased chunks whose retractions the version store "+

@@ -63,12 +63,12 @@ func (d *Store) Erase(ctx context.Context) error {
 	return first
 }
 
-// withNewGarbage returns the files whose garbage has grown since they were last erased.
+// withNewGarbage returns the files whose garbage has grown since they were last erased, or that are yet to be trimmed.
 func (d *Store) withNewGarbage() (files []*file) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for _, f := range d.files {
-		if f.size-f.live > f.erased {
+		if f.size-f.live > f.erased || f.untrimmed != nil {
 			files = append(files, f)
 		}
 	}
@@ -83,7 +83,7 @@ func (d *Store) erase(f *file, live []item) error {
 	if f.unlinked() {
 		return nil // Compact saves what is live
 	}
-	return d.keepOnly(f, live, f.size)
+	return cmp.Or(d.trimIfOwed(f), d.keepOnly(f, live, f.size))
 }
 
 // keepOnly zeroes all but some items in a file of that size.
@@ -118,6 +118,11 @@ func (d *Store) zeroGaps(f *file, all []gap) error {
 		return err
 	}
 	defer func() { _ = handle.Close() }() // what counts is synced by then
+	zero := durable.Zero
+	if f.doubted {
+		zero = durable.Overwrite
+	}
+	f.doubted = true
 	gaps, erased := map[gap]bool{}, int64(0)
 	for _, g := range all {
 		gaps[g] = true
@@ -125,14 +130,14 @@ func (d *Store) zeroGaps(f *file, all []gap) error {
 		if f.zeroed[g] {
 			continue
 		}
-		if err := durable.Zero(handle, g.start, g.end); err != nil {
+		if err := zero(handle, g.start, g.end); err != nil {
 			return err
 		}
 	}
 	if err := d.syncFile(handle, planted.On(planted.UnsyncedErasure)); err != nil {
 		return err
 	}
-	f.zeroed, f.erased = gaps, erased
+	f.zeroed, f.erased, f.doubted = gaps, erased, false
 	return nil
 }
 
@@ -165,6 +170,9 @@ func gapsBetween(items []item, fileSize int64) (gaps []gap) {
 // zeroWhole durably zeroes a finished file that has nothing live, since unlinking it would leave its text on the
 // disk. It stays in Store.files meanwhile, so a failure is tried again.
 func (d *Store) zeroWhole(f *file) error {
+	if err := d.trimIfOwed(f); err != nil {
+		return err
+	}
 	info, err := f.Stat()
 	if err != nil || info.Size() == 0 || f.unlinked() {
 		return err

@@ -31,10 +31,14 @@ type file struct {
 	// These belong to Store.mu.
 	size, live int64
 	growing    bool
+	// untrimmed is why the file may have text beyond its size.
+	untrimmed error
 
 	// These belong to Erase: how much garbage the file had at its last run, and where.
 	erased int64
 	zeroed map[gap]bool
+	// doubted says that zeros have been written and not synced, so reading them back proves nothing.
+	doubted bool
 }
 
 // openFile maps the file, with room to grow to the capacity.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larkmoor.example/picket/internal/base/durable"
 	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/schema/content"
@@ -264,24 +263,15 @@ func (w *writer) abandon() {
 	if w.active == nil {
 		return
 	}
-	if err := errors.Join(w.zeroTail(), w.active.Truncate(w.active.size)); err != nil {
+	f := w.active
+	err := w.trim(f)
+	w.finish()
+	if err == nil && f.size == 0 {
+		err = w.removeIfUnused(f)
+	}
+	if w.noteTrim(f, err) != nil { // from here on, the file is Erase's
 		w.options.Log.Warn("can't trim a content file", "error", err)
 	}
-	f := w.active
-	if w.finish(); f.size == 0 {
-		if err := w.removeIfUnused(f); err != nil {
-			w.options.Log.Warn("can't remove an empty content file", "error", err)
-		}
-	}
-}
-
-// zeroTail zeroes what abandon cuts off, which may have reached the disk.
-func (w *writer) zeroTail() error {
-	info, err := w.active.Stat()
-	if err != nil || info.Size() <= w.active.size {
-		return err
-	}
-	return errors.Join(durable.Zero(w.active.File, w.active.size, info.Size()), w.syncFile(w.active.File, false))
 }
 
 // finish needs everything synced.

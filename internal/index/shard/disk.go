@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -180,14 +181,17 @@ func (d *disk) names() (names []string) {
 func (d *disk) sweep(keep []string) bool {
 	s := d.shard
 	s.mu.Lock()
-	unwanted := s.abandoned
+	abandoned := s.abandoned
 	s.abandoned = nil
 	s.mu.Unlock()
-	if slices.Sort(keep); d.swept && slices.Equal(keep, d.kept) && len(unwanted) == 0 {
+	if slices.Sort(keep); d.swept && slices.Equal(keep, d.kept) && len(abandoned) == 0 {
 		return true
 	}
-	d.kept, d.swept = keep, true
-	files, _ := os.ReadDir(s.dir) // an erasure reports it
+	unwanted := slices.Clone(abandoned)
+	files, err := os.ReadDir(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
 	for _, file := range files {
 		// A save that was cut short may have left a temporary file.
 		ours := slices.ContainsFunc(suffixes(), func(suffix string) bool { return strings.Contains(file.Name(), suffix) })
@@ -195,9 +199,13 @@ func (d *disk) sweep(keep []string) bool {
 			unwanted = append(unwanted, filepath.Join(s.dir, file.Name()))
 		}
 	}
-	err := removeFiles(unwanted...)
+	err = errors.Join(err, removeFiles(unwanted...))
+	d.kept, d.swept = keep, err == nil
+	s.publishFailure(&s.sweepFailure, "cannot remove old segments", err)
 	if err != nil {
-		s.log.Warn("cannot remove old segments", "error", err)
+		s.mu.Lock()
+		s.abandoned = append(s.abandoned, abandoned...)
+		s.mu.Unlock()
 	}
 	return err == nil
 }

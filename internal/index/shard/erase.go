@@ -78,8 +78,7 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 	s := d.shard
 	s.mu.Lock()
 	current := s.byNumber[seg.number] == seg && !seg.loaded
-	spoilt := current && seg.spoilt
-	taken := current && !spoilt && !seg.busy
+	taken := current && !seg.busy
 	held := current && seg.busy
 	if taken {
 		seg.busy = true
@@ -88,7 +87,7 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 	}
 	s.mu.Unlock()
 	if !taken {
-		return !held && !spoilt
+		return !held
 	}
 
 	var path string
@@ -97,7 +96,7 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 	}
 	seg.patching.Lock()
 	defer seg.patching.Unlock()
-	unwanted := s.unwantedRows(seg)
+	unwanted := seg.withOwed(s.unwantedRows(seg))
 	erase := func() (err error) {
 		tripped := s.guard(func() { err = seg.erase(unwanted, path) })
 		return errors.Join(tripped, err)
@@ -106,6 +105,7 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 	if errors.Is(err, segfile.ErrDamaged) && errors.Is(s.checkWords(s.running, seg), errWordsLost) {
 		err = erase()
 	}
+	seg.owe(unwanted, err)
 	if err == nil && path != "" {
 		err = seg.eraseMetadata(path + catalogSuffix)
 	}
@@ -116,10 +116,7 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg.busy = false
-	if err != nil && s.running.Err() == nil {
-		s.log.Warn("cannot erase rows from a segment's files, so a merge will replace it", "error", err)
-		seg.spoilt = true
-	}
+	s.noteFailure(&seg.eraseFailure, "cannot erase rows from a segment's files", err)
 	s.publish()
 	return err == nil
 }

@@ -13,10 +13,15 @@ import (
 // eraseMetadata takes the metadata of dead documents out of the segment's saved catalog, since a number or a date
 // can be read back from its term. It needs the segment to be busy.
 func (seg *segment) eraseMetadata(path string) error {
-	if changes := seg.metadataErasures(); len(changes) > 0 {
-		return segfile.Patch(path, nil, changes)
+	changes := seg.metadataErasures()
+	if len(changes) == 0 {
+		return nil
 	}
-	return nil
+	err := segfile.Patch(path, nil, changes)
+	if err != nil {
+		seg.erasedInFile = nil // so the next try writes them all again
+	}
+	return err
 }
 
 // arraysWithoutErased returns a busy segment's catalog for a new file, as eraseMetadata would leave it.

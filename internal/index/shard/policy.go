@@ -143,7 +143,7 @@ func (s *Shard) dueMergeWithin(ratio float64, limit, room int) (due []*segment) 
 			outweighed := float64(seg.liveRows) <= s.ratioFor(seg, ratio)*float64(smaller.rows)
 			switch {
 			case smaller.rows > 0 && (seg.liveRows < s.tuning.tailRows || outweighed),
-				5*seg.liveRows < 4*seg.Rows(), seg.spoilt, s.engine.IsOutdated(seg.vectors),
+				5*seg.liveRows < 4*seg.Rows(), seg.needsReplacing(), s.engine.IsOutdated(seg.vectors),
 				!loading && seg.scattered():
 				due = idle[i:]
 			}
@@ -168,7 +168,7 @@ func (s *Shard) dueSave() *segment {
 // one, and has not failed to get one in the last minute.
 func (s *Shard) unsaved(rows int) *segment {
 	for _, seg := range s.segments {
-		if seg.file != "" || seg.busy || seg.spoilt || seg.liveRows < rows || time.Since(seg.saveFailed) < time.Minute {
+		if seg.file != "" || seg.busy || seg.needsReplacing() || seg.liveRows < rows || time.Since(seg.saveFailed) < time.Minute {
 			continue
 		}
 		needed := bulk{rows: seg.Rows()}

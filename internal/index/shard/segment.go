@@ -25,6 +25,9 @@ type segment struct {
 	hashOnce   sync.Once
 	// erasedInFile has the slots whose metadata is known to be gone from its file. It belongs to whoever has made it busy.
 	erasedInFile sets.Bitmap
+	// owedRows were being erased when that failed, so memory may call them erased though the files have them. They belong to
+	// whoever has made it busy.
+	owedRows sets.Bitmap
 	// patching is held while its files are changed in place, which may look like damage. It is taken before Shard.mu.
 	patching sync.Mutex
 	// damagedVectors says that searches would read its vectors from a damaged file. It is spoilt too.
@@ -39,14 +42,18 @@ type segment struct {
 	file               string          // its name on disk, once saved
 	nextTrim           time.Time       // its backlog waits until then
 	saveFailed         time.Time
-	loaded             bool // from disk, and the shard has not settled
-	spoilt             bool // its files are damaged, or an erasure has failed in them, so a merge must replace it
-	busy               bool // a worker is merging or saving it
+	eraseFailure       string // why the last erasure failed, if it did
+	loaded             bool   // from disk, and the shard has not settled
+	spoilt             bool   // its files are damaged
+	busy               bool   // a worker is merging or saving it
 }
 
 func newSegment(c *catalog.Catalog, vectors vector.Set) *segment {
 	return &segment{Catalog: c, vectors: vectors, slots: make([]slot, c.Size())}
 }
+
+// needsReplacing reports whether a merge should replace the segment, if there is room. It needs Shard.mu.
+func (seg *segment) needsReplacing() bool { return seg.spoilt || seg.eraseFailure != "" }
 
 // close frees a segment that no search reads.
 func (seg *segment) close() {

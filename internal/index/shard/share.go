@@ -91,7 +91,7 @@ func (s *Shard) savedRows() map[string]int {
 	defer s.mu.Unlock()
 	rows := map[string]int{}
 	for _, seg := range s.segments {
-		if seg.file != "" && !seg.loaded && !seg.spoilt && seg.words().usable() && !s.engine.IsOutdated(seg.vectors) {
+		if seg.file != "" && !seg.loaded && !seg.needsReplacing() && seg.words().usable() && !s.engine.IsOutdated(seg.vectors) {
 			rows[seg.file] = seg.liveRows
 		}
 	}

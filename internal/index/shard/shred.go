@@ -30,8 +30,8 @@ func (d *disk) shred() {
 			err = errors.Join(err, failure)
 		}
 	}
-	if err != nil && s.running.Err() == nil {
-		s.log.Warn("cannot erase the files of old segments", "error", err)
+	s.publishFailure(&s.shredFailure, "cannot erase the files of old segments", err)
+	if err != nil {
 		d.nextShred = time.Now().Add(s.tuning.retryPause)
 	}
 }

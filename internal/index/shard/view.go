@@ -43,7 +43,7 @@ func (s *Shard) publish() {
 
 	v := &view{tree: s.folders.Tree(), parts: make([]part, len(s.segments))}
 	v.refs.Store(1)
-	stats := &Stats{Segments: len(s.segments), Merging: s.merging(), PutOff: s.putOff()}
+	stats := &Stats{Segments: len(s.segments), Merging: s.merging(), PutOff: s.putOff(), EraseFailure: s.eraseFailure()}
 	for i, seg := range s.segments {
 		if seg.index.byFolder.Order != v.tree.Order {
 			seg.index.byFolder, seg.index.strays = access.NewFolderMap(seg.index.groups, v.tree.Order), nil

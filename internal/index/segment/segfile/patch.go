@@ -29,8 +29,24 @@ const patchPieces = 512
 // Patch makes changes in a saved file, durably. A crash meanwhile may leave the file damaged, or sound with only some
 // of the changes. So a change that says that the others are done needs a later call of its own.
 // If the file is mapped, that File must be given, or it will take the changes for damage.
+//
+// After a failure, the mapping may show changes that the disk lacks, and a caller that reads it would not ask for them again.
+// So the File keeps them, and its next Patch writes them first.
 func Patch(path string, mapped *File, changes []Change) error {
-	return PatchFrom(path, mapped, nil, changes)
+	if mapped == nil {
+		return PatchFrom(path, nil, nil, changes)
+	}
+	if len(mapped.owed) > 0 {
+		if err := PatchFrom(path, mapped, nil, mapped.owed); err != nil {
+			return err
+		}
+		mapped.owed = nil
+	}
+	err := PatchFrom(path, mapped, nil, changes)
+	if err != nil {
+		mapped.owed = slices.Clone(changes)
+	}
+	return err
 }
 
 // PatchFrom is Patch for a caller that has the file's arrays in memory, with the changes made. It reads nothing but

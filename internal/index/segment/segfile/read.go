@@ -29,6 +29,8 @@ type File struct {
 	// patching is held from a write to the file until blockSums and any copy agree with it.
 	patching sync.Mutex
 	damage   atomic.Pointer[error]
+	// owed has the changes of a Patch that failed. It belongs to the one caller of Patch.
+	owed []Change
 }
 
 // Open checks the whole of a file, which also brings it into the page cache, and maps it. It also syncs the file: a

@@ -70,7 +70,7 @@ func zeroAll(ctx context.Context, file *os.File) error {
 		return err
 	}
 	for at := int64(0); at < info.Size(); at += syncBytes {
-		if err := durable.Zero(file, at, min(at+syncBytes, info.Size())); err != nil {
+		if err := durable.Overwrite(file, at, min(at+syncBytes, info.Size())); err != nil {
 			return err
 		}
 		if err := errors.Join(syncFile(file), ctx.Err()); err != nil {
