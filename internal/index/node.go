@@ -50,6 +50,8 @@ const (
 	scrubRestFactor = 100
 	scrubPause      = time.Second / 4
 	scrubRest       = time.Hour
+	// Damaged blobs are read again every second, or less often if that takes over a twentieth of the time.
+	recheckRest, recheckRestFactor = time.Second, 20
 )
 
 // A node is the part that lasts as long as the process.
@@ -107,6 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	defer tasks.Wait()
 	defer cancel()
 	n.serveSearches(ctx, &tasks)
+	tasks.Go(func() { n.recheck(ctx) })
 	n.serveContent()
 	n.serveSegments()
 	n.Server.Handle(wire.MethodRemains, transport.Handler(n.remains))
@@ -144,6 +147,15 @@ func (n *node) scrub(ctx context.Context) {
 	}
 	for n.blobs.Scrub(pause) == nil && clock.Sleep(ctx, scrubRest) {
 		continue
+	}
+}
+
+// recheck reads damaged blobs again, since an error may have been a passing one, and no peer may have a copy.
+func (n *node) recheck(ctx context.Context) {
+	for rest := recheckRest; clock.Sleep(ctx, rest); {
+		began := time.Now()
+		n.blobs.Recheck(ctx)
+		rest = min(max(recheckRest, recheckRestFactor*time.Since(began)), time.Minute)
 	}
 }
 

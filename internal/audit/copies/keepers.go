@@ -20,6 +20,9 @@ const (
 	preferFor = 200 * time.Millisecond
 	// reviewEvery is how often the stream looks for better keepers, and how long it avoids one that has failed.
 	reviewEvery = 10 * time.Second
+	// fallbackReviewEvery takes its place while the keepers are nearer than they could be, since a loss of one host or zone would then
+	// take both copies.
+	fallbackReviewEvery = 200 * time.Millisecond
 	// retryEvery paces the search for a keeper while there is none, and lookEvery that for a second.
 	retryEvery, lookEvery = 50 * time.Millisecond, time.Second
 )
@@ -50,9 +53,11 @@ func (s *Stream) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
 	var wanted []keeperRank
+	period := reviewEvery
 	for reviewed := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, retryEvery) {
-		if asked := s.reviewNow.Swap(false); asked || s.dropUnwanted(wanted) < keepersWanted || time.Since(reviewed) >= reviewEvery {
+		if asked := s.reviewNow.Swap(false); asked || s.dropUnwanted(wanted) < keepersWanted || time.Since(reviewed) >= period {
 			reviewed, wanted = time.Now(), s.choose(ctx)
+			period = s.reviewPeriod(wanted)
 			for _, f := range s.addFeeders(ctx, wanted) {
 				running.Go(func() {
 					defer f.stop()
@@ -67,7 +72,7 @@ func (s *Stream) Run(ctx context.Context) error {
 		if s.dropUnwanted(wanted) > 0 {
 			select {
 			case <-s.changed:
-			case <-time.After(lookEvery):
+			case <-time.After(min(lookEvery, period)):
 			case <-ctx.Done():
 			}
 		}
@@ -110,25 +115,64 @@ func (s *Stream) allFeeders() []*feeder {
 	return slices.Clone(s.feeders)
 }
 
+// ranked returns the other nodes, best first.
+func (s *Stream) ranked(config *cluster.Config) (all []keeperRank) {
+	home, _ := config.Node(s.gateway)
+	for place, node := range rank(config, s.gateway) {
+		site := config.Zones.Site(node.Host())
+		crowding := cluster.CrowdingAt(site, []cluster.Site{config.Zones.Site(home.Host())}, 1)
+		all = append(all, keeperRank{node.Name, site, crowding, place, slowness[node.Role]})
+	}
+	return all
+}
+
+// reviewPeriod returns how long the stream may be content with some keepers.
+func (s *Stream) reviewPeriod(wanted []keeperRank) time.Duration {
+	all := s.ranked(s.nodes.Config())
+	if len(wanted) > 0 && len(all) > 0 && all[0].crowding.Compare(wanted[0].crowding) < 0 {
+		return fallbackReviewEvery
+	}
+	return reviewEvery
+}
+
+// hasFailed reports whether a node has failed lately, and not caught up since. It needs mu.
+func (s *Stream) hasFailed(k keeperRank) bool {
+	f := s.feederOf(k.name)
+	return time.Since(s.failed[k.name]) < reviewEvery && (f == nil || !f.follows)
+}
+
+// isAvoided needs mu. A node that has failed is soon tried again if it is farther than the lead. No response waits for that try, since
+// the lead stays until the node has caught up.
+func (s *Stream) isAvoided(k keeperRank) bool {
+	lead := s.lead()
+	isBetter := lead != nil && k.crowding.Compare(lead.crowding) < 0
+	return s.hasFailed(k) && (!isBetter || time.Since(s.failed[k.name]) < fallbackReviewEvery)
+}
+
+// preferSound leaves out the nodes that have failed, where one that hasn't is as far.
+func (s *Stream) preferSound(ranked []keeperRank) []keeperRank {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.IndexFunc(ranked, func(k keeperRank) bool { return !s.hasFailed(k) })
+	if i < 0 {
+		return ranked
+	}
+	sound := ranked[i].crowding
+	return slices.DeleteFunc(ranked, func(k keeperRank) bool { return s.hasFailed(k) && sound.Compare(k.crowding) <= 0 })
+}
+
 // choose returns the best keepers that answer.
 func (s *Stream) choose(ctx context.Context) []keeperRank {
 	config := s.nodes.Config()
-	home, _ := config.Node(s.gateway)
 	turn := max(0, slices.Index(cluster.Names(config.ByRole(cluster.Gateway)), s.gateway))
+	candidates := s.ranked(config)
 	s.mu.Lock()
-	var candidates []keeperRank
-	for place, node := range rank(config, s.gateway) {
-		site := config.Zones.Site(node.Host())
-		if time.Since(s.failed[node.Name]) >= reviewEvery {
-			crowding := cluster.CrowdingAt(site, []cluster.Site{config.Zones.Site(home.Host())}, 1)
-			candidates = append(candidates, keeperRank{node.Name, site, crowding, place, slowness[node.Role]})
-		}
-	}
+	candidates = slices.DeleteFunc(candidates, s.isAvoided)
 	best, timeout := bestPair(candidates, turn), s.patience()
 	isFed := len(best) > 0 && !slices.ContainsFunc(best, func(k keeperRank) bool { return s.feederOf(k.name) == nil })
 	s.mu.Unlock()
 	if !isFed {
-		best = bestPair(s.answering(ctx, candidates, timeout), turn)
+		best = bestPair(s.preferSound(s.answering(ctx, candidates, timeout)), turn)
 	}
 	if len(best) == 0 {
 		s.mu.Lock()

@@ -53,7 +53,7 @@ type place struct{ file, offset, size uint32 }
 type entry struct {
 	Tag
 	place
-	// A damaged blob is kept until it is replaced, since its other chunks still serve.
+	// A damaged blob is kept until it is replaced or reads back, since its other chunks still serve.
 	damaged bool
 }
 
@@ -61,7 +61,7 @@ type entry struct {
 type Options struct {
 	// FileSize is where a file ends and the next begins. The default is 64 MiB.
 	FileSize int
-	// Damaged is told, once, of each blob that fails its checksums. It must not block.
+	// Damaged is told when a blob that counted as sound can't be read, or fails its checksums. It must not block.
 	Damaged func(Slot)
 	Log     *slog.Logger
 	// Sync makes a file or a directory durable. Tests replace it, to see what a power loss would leave.
@@ -78,6 +78,8 @@ type Store struct {
 	mu    sync.RWMutex
 	table [keys.Partitions]map[Slot]entry
 	files map[uint32]*file
+	// suspects has the damaged blobs, and perhaps some that have since been replaced.
+	suspects map[Slot]bool
 }
 
 // Open reads the directory, creating it if need be. It skips what is damaged.
@@ -91,7 +93,7 @@ func Open(dir string, options Options) (*Store, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	d := &Store{dir: dir, options: options, files: map[uint32]*file{}}
+	d := &Store{dir: dir, options: options, files: map[uint32]*file{}, suspects: map[Slot]bool{}}
 	for partition := range d.table {
 		d.table[partition] = map[Slot]entry{}
 	}

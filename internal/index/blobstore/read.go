@@ -100,7 +100,7 @@ func (d *Store) markDamaged(slot Slot, at place) {
 	news := e.place == at && !e.damaged
 	if news {
 		e.damaged = true
-		d.table[slot.Partition()][slot] = e
+		d.table[slot.Partition()][slot], d.suspects[slot] = e, true
 	}
 	d.mu.Unlock()
 	if news {
