@@ -49,6 +49,7 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 		partitions.Add(keys.Partition(doc))
 		hashes[keys.Hash(doc)] = true
 	}
+	v.replica.latecomers.notePurge(hashes, v.applied.GetHistory(), req.Revision) // any put that this misses is under way
 	var puts putCounts
 	puts, resp.Content = n.puts.look(hashes) // first, since a put that ends meanwhile is in the table
 	n.blobs.Each(partitions, func(page []blobstore.Held) {

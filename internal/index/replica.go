@@ -34,6 +34,7 @@ type replica struct {
 	// usualVoter counts, for a serving copy, the voters that have failed it. That picks the one that it asks first.
 	usualVoter atomic.Uint32
 	unnamed    unnamedContent
+	latecomers latecomers
 	// lacked is the last change of the version store by which the shard may have lost a document whose new content was missing.
 	lacked atomic.Uint64
 

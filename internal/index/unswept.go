@@ -63,6 +63,11 @@ func (u *unswept) take(sweep int) (due func(blobstore.Held) bool) {
 // putBlobs stores blobs, and has the next sweep look at them.
 func (n *node) putBlobs(tag blobstore.Tag, blobs []content.Blob) error {
 	defer n.puts.begin(blobs)()
+	if r := n.view.Load().replica; r != nil {
+		if err := r.latecomers.check(tag, blobs); err != nil {
+			return err
+		}
+	}
 	defer n.unswept.notePut(tag.Epoch)
 	return n.blobs.Put(tag, blobs)
 }
