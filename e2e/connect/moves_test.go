@@ -369,7 +369,7 @@ func anEditAndAPurgeWaitForNoDirectory(s *site, _ company) {
 	rig.Eventually(t, "the edit is served", func() bool { return s.served("ana", "a.txt") == letter })
 }
 
-// Each matter has readers of its own, and every letter the firm's footer. One letter is retracted, and two are walled.
+// Each matter has readers of its own, and every letter the firm's footer. One letter is retracted, and a walled one is deleted.
 func aFooterHidesNoLetter(s *site, c company) {
 	t := s.t
 	write := func(name string, readers ...string) {
@@ -382,6 +382,8 @@ func aFooterHidesNoLetter(s *site, c company) {
 	s.pass()
 	s.picket("retract", "claims/0/ana.txt")
 	s.wall("doc", "1/ben.txt", "2/cleo.txt")
+	s.pass()
+	require.NoError(t, s.admin.Remove("1/ben.txt"))
 	s.pass()
 	for _, name := range []string{"motor/adams.txt", "home/baker.txt"} {
 		write(name, "eve")

@@ -76,6 +76,13 @@ func BenchmarkALargeShare(b *testing.B) {
 	for range 3 {
 		timed("unchanged pass", func() { require.Zero(b, s.pass().Counts["read"]) })
 	}
+	_, edited := nameOf(1)
+	s.write(edited, letter, "")
+	timed("a pass after one edit", func() { fmt.Println(s.pass().Counts) })
+	if !*isFlat {
+		require.NoError(b, s.admin.Rename("1", "one"))
+		timed("a pass after a folder of 2,000 files is renamed", func() { fmt.Println(s.pass().Counts) })
+	}
 	s.follow()
 	for i := range 6 {
 		_, name := nameOf(i * *shareSize / 1200 * 200)
