@@ -104,7 +104,9 @@ func BenchmarkAnUnattendedMonth(b *testing.B) {
 	}
 	fmt.Printf("of %d files, %d have shed a restriction. Of %d innocent ones, %d have a wall and %d are served to nobody; %d of those are in no question. Questions: %d\n",
 		len(m.letters), missed, innocent, overWalled, hidden, unlisted, strings.Count("\n"+questions, "\nq-"))
-	b.Log(questions)
+	if testing.Verbose() {
+		fmt.Println(questions)
+	}
 }
 
 func (m *month) next() int {

@@ -369,7 +369,8 @@ func anEditAndAPurgeWaitForNoDirectory(s *site, _ company) {
 	rig.Eventually(t, "the edit is served", func() bool { return s.served("ana", "a.txt") == letter })
 }
 
-// Each matter has readers of its own, and every letter the firm's footer. One letter is retracted, and a walled one is deleted.
+// Each matter has readers of its own, and every letter the firm's footer. A retracted letter and a walled one are deleted,
+// and another walled one is saved and moved.
 func aFooterHidesNoLetter(s *site, c company) {
 	t := s.t
 	write := func(name string, readers ...string) {
@@ -385,11 +386,24 @@ func aFooterHidesNoLetter(s *site, c company) {
 	s.pass()
 	require.NoError(t, s.admin.Remove("1/ben.txt"))
 	s.pass()
-	for _, name := range []string{"motor/adams.txt", "home/baker.txt"} {
+	s.resave("2/cleo.txt", about("2/cleo.txt")+" It is settled.\n\n"+footer)
+	s.rename("2/cleo.txt", "settled/2.txt")
+	require.NoError(t, s.admin.Remove("0/ana.txt"))
+	for _, name := range []string{"motor/adams.txt", "1/baker.txt"} {
 		write(name, "eve")
 		s.pass()
 		require.Contains(t, s.served(walled, name), footer, s.picket("review"))
 	}
+	s.requireWalled("settled/2.txt")
+
+	// A walled file with no sentence of its own is still followed.
+	s.write("form.txt", footer, "")
+	s.pass()
+	s.wall("doc", "form.txt")
+	s.resave("form.txt", footer+" "+secret)
+	s.rename("form.txt", "filled/in.txt")
+	s.pass()
+	s.requireWalled("filled/in.txt")
 }
 
 func aServersNamesAreTakenAsTheyAre(s *site, _ company) {

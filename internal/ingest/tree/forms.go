@@ -87,5 +87,5 @@ func (m *matcher) suspectOfWalls(from, to string, shared traceset.Set, isBeside 
 	if len(forms) == 0 {
 		l.folder = path.Dir(to)
 	}
-	l.count(!m.IsByPath(from, to) && m.hasMoreWalls(from, to))
+	l.count(!m.ownsWalls(from, to) && m.hasMoreWalls(from, to))
 }

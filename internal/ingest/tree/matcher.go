@@ -32,6 +32,8 @@ type matcher struct {
 	uncut []string
 	// whereabouts has each trace that an arrival gains.
 	whereabouts map[traceset.Trace]*whereabouts
+	// sharedForms has the forms among them, by arrival, if the import is of a share.
+	sharedForms map[string]traceset.Set
 
 	links              []*link
 	linked             map[Move]*link
@@ -83,6 +85,7 @@ func (m *matcher) matchTexts(ctx context.Context) error {
 	m.tieLooseEnds()
 	m.findLost()
 	m.findWhereabouts()
+	m.findSharedForms()
 	m.findSuccessors()
 	for _, id := range m.arrivals {
 		if m.formerName(id) == "" || len(m.stored[id].GetTransfers()) > 0 {
@@ -90,6 +93,7 @@ func (m *matcher) matchTexts(ctx context.Context) error {
 		}
 	}
 	m.followCopies()
+	m.linkByForms()
 	m.findOldEditions()
 	return m.err
 }

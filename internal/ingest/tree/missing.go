@@ -229,7 +229,7 @@ func (m *matcher) indexMissing(newFiles []string) missingIndex {
 
 // compareMissing links a missing document to a new file, if the two share anything that counts.
 func (m *matcher) compareMissing(from, to string) {
-	shared := m.has(to).Among(m.ever(from))
+	shared := m.has(to).Among(m.ever(from)).Without(m.sharedForms[to])
 	evidence := evidence{traces: slices.DeleteFunc(shared.Without(m.Stock.Traces), func(t traceset.Trace) bool {
 		return !m.goesByForms(from, to) && m.isForm(t, to)
 	})}

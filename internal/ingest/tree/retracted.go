@@ -95,7 +95,7 @@ func (m *matcher) compareWithRetracted(ids []string) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, id := range ids {
-		own, forms := m.ownTraces(id), m.sparedAmong(m.gainedAt(id), id)
+		own, forms := m.ownTraces(id), m.sparedAmong(m.broughtTo(id), id)
 		group.Go(func() error {
 			doc, err := m.readAgain(id)
 			if err == nil {

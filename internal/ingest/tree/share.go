@@ -159,13 +159,12 @@ func (m *matcher) linkTwins() {
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(id string) bool { return len(files[id].Twins) == 0 || !isValidID(id) })
 	m.readAccess(ids)
 	for _, from := range ids {
-		a, doc := m.accessOf(from), m.stored[from]
-		if len(a.Walls)+len(a.Pinned) == 0 && a.Level == 0 && !a.Excludes && !m.passesWithPut(from) {
+		if !m.hasRestriction(from) {
 			continue
 		}
 		for _, to := range files[from].Twins {
 			b := closes
-			if doc.GetHasRetractions() && !m.stored[to].GetRetracted() || m.expiresSooner(from, to) {
+			if m.stored[from].GetHasRetractions() && !m.stored[to].GetRetracted() || m.expiresSooner(from, to) {
 				b |= quotes | derives
 			}
 			if to != from && m.Has(to) && (b != closes || m.mayRestrict(from, to)) {

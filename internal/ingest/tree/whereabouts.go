@@ -37,8 +37,11 @@ func (w *whereabouts) isLost() bool {
 	return w.wasCut || len(w.losers)+len(w.formerLosers)+len(w.unchecked) > 0
 }
 
-// gainedAt returns the traces that an arrival brings to its id.
-func (m *matcher) gainedAt(id string) traceset.Set {
+// gainedAt returns the traces that an arrival brings to its id, and that may link it to other files.
+func (m *matcher) gainedAt(id string) traceset.Set { return m.broughtTo(id).Without(m.sharedForms[id]) }
+
+// broughtTo is gainedAt with a share's forms.
+func (m *matcher) broughtTo(id string) traceset.Set {
 	if m.hadNoFile(id) {
 		return m.has(id).Without(m.Stock.Traces)
 	}
