@@ -99,6 +99,7 @@ func aWallFollowsASavedFile(s *site, _ company) {
 	s.requireWalled("closed/other name.txt", "17 of 2027/smith/suit.txt", "back/again.txt")
 	require.NotEmpty(s.t, s.served(walled, "innocent/open.txt"))
 	require.Contains(s.t, s.picket("review"), "closed/other name.txt")
+	require.NotContains(s.t, s.picket("review"), "17 of 2027", "it has kept its place")
 
 	s.picket("review", "--release", "doc:claims/back/again.txt")
 	s.pass()
@@ -376,20 +377,21 @@ func aFooterHidesNoLetter(s *site, c company) {
 	write := func(name string, readers ...string) {
 		s.write(name, about(name)+"\n\n"+footer, c.only(append(readers, walled)...))
 	}
-	for i, reader := range users[:4] {
+	for i, reader := range users[:5] {
 		write(fmt.Sprint(i, "/", reader, ".txt"), reader)
-		write(fmt.Sprint(i, "/second to ", reader, ".txt"), reader)
+		write(fmt.Sprint(i, "/notes.txt"), reader)
 	}
 	s.pass()
 	s.picket("retract", "claims/0/ana.txt")
-	s.wall("doc", "1/ben.txt", "2/cleo.txt")
+	s.wall("doc", "1/ben.txt", "1/notes.txt", "2/cleo.txt")
 	s.pass()
 	require.NoError(t, s.admin.Remove("1/ben.txt"))
+	require.NoError(t, s.admin.Remove("1/notes.txt"))
 	s.pass()
 	s.resave("2/cleo.txt", about("2/cleo.txt")+" It is settled.\n\n"+footer)
 	s.rename("2/cleo.txt", "settled/2.txt")
 	require.NoError(t, s.admin.Remove("0/ana.txt"))
-	for _, name := range []string{"motor/adams.txt", "1/baker.txt"} {
+	for _, name := range []string{"motor/adams.txt", "1/baker.txt", "home/notes.txt"} {
 		write(name, "eve")
 		s.pass()
 		require.Contains(t, s.served(walled, name), footer, s.picket("review"))

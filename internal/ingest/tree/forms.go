@@ -37,7 +37,9 @@ func (m *matcher) lastingServers(t traceset.Trace) int {
 
 // sparedAmong returns the forms among some traces, but for those of missing files.
 func (m *matcher) sparedAmong(some traceset.Set, id string) traceset.Set {
-	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool { return !m.isForm(t, id) || m.isRetractedFromMissing(t) })
+	return slices.DeleteFunc(slices.Clone(some), func(t traceset.Trace) bool {
+		return !m.isForm(t, id) || m.isRetractedFromMissing(t) && !m.isRetractedInPassing(t, id)
+	})
 }
 
 // isRetractedFromMissing reports whether a trace was retracted from a file that is missing now. Any new one may be that file.

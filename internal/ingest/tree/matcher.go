@@ -49,6 +49,7 @@ type matcher struct {
 
 	// These are filled in as they are needed.
 	released  map[string][]string
+	namesakes map[string]int
 	families  map[string][]string
 	transfers map[string]map[traceset.Trace][]*picketv1.Transfer
 	outside   map[string]*outsideFile

@@ -234,7 +234,7 @@ func (m *matcher) compareMissing(from, to string) {
 		return !m.goesByForms(from, to) && m.isForm(t, to)
 	})}
 	isNamesake, isBeside := stem(from) == stem(to), path.Dir(from) == path.Dir(to) && !m.Stock.Folders[path.Dir(to)]
-	if isNamesake && !m.Stock.Names[stem(to)] {
+	if isNamesake && !m.Stock.Names[stem(to)] && !m.isCommonName(from, to) {
 		evidence.name = stem(to)
 	}
 	if evidence.isEmpty() && isBeside && (isNamesake || m.mayBeReplaced(from, to) || len(shared) > 0 && m.goesByForms(from, to)) {

@@ -145,6 +145,7 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	x.findMissing()
 	plan.FolderMoves = x.folderMoves()
 	x.followFolders(plan.FolderMoves)
+	m.followPlaces(plan.FolderMoves)
 	for _, id := range m.arrivals {
 		x.linkOrigins(x.originsOf(id), id)
 	}

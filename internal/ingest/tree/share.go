@@ -127,6 +127,27 @@ func (t *Tree) isConnected(id string) bool {
 	return t.shareOf(id) != nil || r != nil && r.recorded.GetHost() == shareHost
 }
 
+// followPlaces is for a share's files that were saved anew while a folder above them was renamed. Without the rename each would
+// have kept its id, so it is no question that the restrictions follow.
+func (m *matcher) followPlaces(folderMoves []Carry) {
+	was := map[string][]string{}
+	for _, carry := range folderMoves {
+		if !carry.Provisional && m.shareOf(carry.To) != nil {
+			was[carry.To] = append(was[carry.To], carry.From)
+		}
+	}
+	for _, to := range m.arrivals {
+		for _, folder := range was[path.Dir(to)] {
+			from := folder + "/" + path.Base(to)
+			if l := m.linked[Move{from, to}]; l != nil && l.is(succeeds) {
+				l.isSure = true
+			} else if m.gone[from] && !isVacant(m.stored[from]) && m.movedTo[from] == "" {
+				m.addLink(from, to, wholly, nil).isSure = true
+			}
+		}
+	}
+}
+
 // linkFormerTwins moves each document that has lost its path to the ids at which its file was already, and stays.
 func (m *matcher) linkFormerTwins() {
 	stayers := map[uint64][]string{}

@@ -52,3 +52,24 @@ func (m *matcher) hasRestriction(id string) bool {
 	a := m.accessOf(id)
 	return len(a.Walls)+len(a.Pinned) > 0 || a.Level > 0 || a.Excludes || m.passesWithPut(id)
 }
+
+// isRetractedInPassing reports whether a form of a share has only been retracted with whole files. Nobody has pointed at it.
+func (m *matcher) isRetractedInPassing(t traceset.Trace, id string) bool {
+	isPointedAt := func(from string) bool { return m.restrictsText(from) && !isWhollyRetracted(m.stored[from]) }
+	return m.sharedForms[id].Has(t) && !slices.ContainsFunc(slices.Collect(maps.Keys(m.whereabouts[t].retractors)), isPointedAt)
+}
+
+// isCommonName reports whether several of a share's files have a new one's name, such as notes. Like a form, that links it to a
+// missing file only in the import that sees that go.
+func (m *matcher) isCommonName(from, to string) bool {
+	if m.options.Share == nil || m.vanishesNow(from) {
+		return false
+	}
+	if m.namesakes == nil {
+		m.namesakes = map[string]int{}
+		for id := range m.files {
+			m.namesakes[stem(id)]++
+		}
+	}
+	return m.namesakes[stem(to)] > 1+fewHolders
+}
