@@ -4,6 +4,7 @@ package connect
 
 import (
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path"
@@ -16,6 +17,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/lab/sambatest"
 )
 
 // These stories are about which file is which. They run on the share that has Samba's defaults.
@@ -30,6 +32,9 @@ var moves = []story{
 	{"ClosingsWaitForNoShard", closingsWaitForNoShard},
 	{"AnEditAndAPurgeWaitForNoDirectory", anEditAndAPurgeWaitForNoDirectory},
 	{"AFooterHidesNoLetter", aFooterHidesNoLetter},
+	{"AFewPrivateCopiesOpenNothing", aFewPrivateCopiesOpenNothing},
+	{"AnUnreadFileKeepsItsWall", anUnreadFileKeepsItsWall},
+	{"ARenamedFolderIsNoNewOne", aRenamedFolderIsNoNewOne},
 	{"AServersNamesAreTakenAsTheyAre", aServersNamesAreTakenAsTheyAre},
 	{"AFailedClosingIsToldAtOnce", aFailedClosingIsToldAtOnce},
 	{"AChosenFolderShedsNoGate", aChosenFolderShedsNoGate},
@@ -39,6 +44,11 @@ const footer = "Larkmoor Mutual is authorised and regulated by the Financial Con
 
 func about(subject string) string {
 	return fmt.Sprintf("The claimant in the matter of %s is suspected of having opened the valve.", subject)
+}
+
+// teamOf returns rules that no other matter has, and that admit some users too.
+func (c company) teamOf(matter string, names ...string) string {
+	return fmt.Sprintf("%s(A;OICI;FR;;;%s-%d)", c.only(names...), sambatest.SID, 5000+crc32.ChecksumIEEE([]byte(matter))%1_000_000)
 }
 
 func (s *site) rename(from, to string) {
@@ -136,32 +146,37 @@ func aWallFollowsToAnotherShareAndNoGateDoes(s *site, c company) {
 	t, other := s.t, s.another()
 	other.write("list.txt", letter, "")
 	s.write("stays.txt", about("stays"), "")
-	for _, name := range []string{"first.txt", "second.txt", "17/suit.txt"} {
+	for _, name := range []string{"first.txt", "second.txt", "disk.txt", "17/suit.txt", "18/suit.txt"} {
 		s.write(name, about(name), c.only("ana", walled, "reader"))
 	}
 	s.pass()
 	other.pass()
-	s.wall("doc", "first.txt", "second.txt")
-	s.wall("folder", "17")
+	s.wall("doc", "first.txt", "second.txt", "disk.txt")
+	s.wall("folder", "17", "18")
 	move := func(name string) {
 		other.write(name, about(name), "")
 		require.NoError(t, s.admin.Remove(name))
 	}
 	move("first.txt")
 	move("17/suit.txt")
+	move("18/suit.txt")
+	other.write("18/suit.txt", about("18/suit.txt")+" It is settled.", "")
+	require.NoError(t, os.Rename(s.domain.Path(s.share, "disk.txt"), s.domain.Path(other.share, "new name.txt")))
+	other.write("new name.txt", "Not a word of it is left.", everyoneReads)
 	other.write("stays.txt", about("stays"), "")
 	other.pass()
-	other.requireWalled("first.txt", "17/suit.txt")
+	other.requireWalled("first.txt", "17/suit.txt", "new name.txt")
 	move("second.txt")
 	s.pass()
 	other.write("17/offer.txt", "The payment was made on Monday.", "")
+	other.write("18/offer.txt", "The payment was made on Tuesday.", "")
 	other.pass()
 
 	// Another file takes an old path, with rules of its own, and then the first share closes altogether.
 	s.write("second.txt", "The roof has lost four tiles in the storm.", c.only("cleo", "reader"))
 	s.pass()
 	s.picket("revoke", "group:connect:claims", "member", "group:connect-sid:S-1-1-0")
-	moved := []string{"first.txt", "second.txt", "17/suit.txt", "17/offer.txt"}
+	moved := []string{"first.txt", "second.txt", "17/suit.txt", "17/offer.txt", "18/offer.txt"}
 	other.requireWalled(moved...)
 	for _, name := range moved {
 		require.NotEmpty(t, other.served("ben", name), name)
@@ -374,12 +389,12 @@ func anEditAndAPurgeWaitForNoDirectory(s *site, _ company) {
 // and another walled one is saved and moved.
 func aFooterHidesNoLetter(s *site, c company) {
 	t := s.t
-	write := func(name string, readers ...string) {
-		s.write(name, about(name)+"\n\n"+footer, c.only(append(readers, walled)...))
+	write := func(name string) {
+		s.write(name, about(name)+"\n\n"+footer, c.teamOf(path.Dir(name), "ana", walled))
 	}
-	for i, reader := range users[:5] {
-		write(fmt.Sprint(i, "/", reader, ".txt"), reader)
-		write(fmt.Sprint(i, "/notes.txt"), reader)
+	for i := range 12 {
+		write(fmt.Sprint(i, "/", users[i%5], ".txt"))
+		write(fmt.Sprint(i, "/notes.txt"))
 	}
 	s.pass()
 	s.picket("retract", "claims/0/ana.txt")
@@ -392,7 +407,7 @@ func aFooterHidesNoLetter(s *site, c company) {
 	s.rename("2/cleo.txt", "settled/2.txt")
 	require.NoError(t, s.admin.Remove("0/ana.txt"))
 	for _, name := range []string{"motor/adams.txt", "1/baker.txt", "home/notes.txt"} {
-		write(name, "eve")
+		write(name)
 		s.pass()
 		require.Contains(t, s.served(walled, name), footer, s.picket("review"))
 	}
@@ -457,4 +472,48 @@ func aFailedClosingIsToldAtOnce(s *site, _ company) {
 	_, err := s.meddled(m)()
 	require.ErrorIs(s.t, err, io.ErrUnexpectedEOF)
 	require.ErrorIs(s.t, <-told, io.ErrUnexpectedEOF)
+}
+
+func aFewPrivateCopiesOpenNothing(s *site, c company) {
+	for _, department := range []string{"hr", "legal", "board", "audit"} {
+		s.write(department+"/copy.txt", secret, c.teamOf(department, "ben"))
+	}
+	s.write("suit.txt", secret, "")
+	s.pass()
+	s.picket("retract", "claims/suit.txt")
+	s.write("summary.txt", secret+"\n\n"+letter, "")
+	s.pass()
+	require.NotContains(s.t, s.served("ana", "summary.txt"), secret)
+}
+
+// One file is locked when it is first seen in a walled folder. A walled one is renamed, rewritten and locked, and its name used again.
+func anUnreadFileKeepsItsWall(s *site, _ company) {
+	for _, name := range []string{"smith/a.txt", "minutes.txt"} {
+		s.write(name, about(name), "")
+	}
+	s.pass()
+	s.wall("folder", "smith")
+	s.wall("doc", "minutes.txt")
+	s.write("smith/suit.txt", secret, "")
+	s.rename("minutes.txt", "june.txt")
+	s.write("june.txt", "Not a word of it is left.", "")
+	s.write("minutes.txt", letter, "")
+	require.True(s.t, isListed(s.passWith(&meddler{locked: []string{"smith/suit.txt", "june.txt"}}), "june.txt"))
+	s.rename("smith/suit.txt", "final.txt")
+	s.pass()
+	s.requireWalled("final.txt", "june.txt")
+}
+
+// A matter's folder is renamed in the pass in which it takes a file from a walled one.
+func aRenamedFolderIsNoNewOne(s *site, _ company) {
+	for _, name := range []string{"smith/a.txt", "smith/b.txt", "jones/c.txt"} {
+		s.write(name, about(name), "")
+	}
+	s.pass()
+	s.wall("folder", "smith")
+	s.rename("jones", "jones 2")
+	s.rename("smith/b.txt", "jones 2/b.txt")
+	s.pass()
+	s.requireWalled("jones 2/b.txt")
+	require.NotEmpty(s.t, s.served(walled, "jones 2/c.txt"))
 }

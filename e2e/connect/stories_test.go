@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -238,6 +239,8 @@ type meddler struct {
 	// every is the connector's, or 0 for an hour. inListing comes before each listing of all permissions.
 	every     time.Duration
 	inListing func()
+	// locked has the files that can't be read.
+	locked []string
 	// inAwait comes before each wait for the index.
 	inAwait func()
 	// These are the connector's too. asSamba leaves out --windows.
@@ -277,6 +280,9 @@ type meddlingReader struct {
 }
 
 func (r meddlingReader) Read(ctx context.Context, e *filetree.Entry, to io.Writer) error {
+	if slices.Contains(r.locked, e.Path) {
+		return filetree.Unreadable("another program has it locked")
+	}
 	err := r.Reader.Read(ctx, e, to)
 	if act := r.afterRead; act != nil {
 		r.afterRead = nil

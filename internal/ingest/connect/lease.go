@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,6 +67,13 @@ func readNotes(ctx context.Context, cluster importer.Cluster) (map[string]Note, 
 		}
 	}
 	return notes, nil
+}
+
+// Sources returns the names of those that are connected to a cluster.
+func Sources(ctx context.Context, cluster importer.Cluster) ([]string, error) {
+	notes, err := readNotes(ctx, cluster)
+	maps.DeleteFunc(notes, func(_ string, note Note) bool { return note.Kind == "" }) // these are retired
+	return slices.Collect(maps.Keys(notes)), err
 }
 
 func renew(ctx context.Context, config Config, leased []Membership, note Note) error {

@@ -44,7 +44,7 @@ func (x *textlessMatcher) takeCensus() census {
 		}
 	}
 	for id, entry := range x.before {
-		if !entry.Gone {
+		if !entry.Gone && (entry.Mark != "" || x.shareOf(id) == nil) { // a share's folder is new until a file in it has been read
 			x.addFoldersOf(id, c.before)
 		}
 		if !entry.Gone && len(x.became[id]) == 0 && !x.covers(id) {
@@ -60,15 +60,18 @@ func (x *textlessMatcher) takeCensus() census {
 // folderPairs pairs each folder with those that have its identity or number, and with the new ones that have taken its files.
 // It says which are the same.
 func (x *textlessMatcher) folderPairs(c census, isVacated func(folder string) bool) map[Move]bool {
-	pairs := maps.Clone(x.sameFolders)
+	pairs, isRenamed := maps.Clone(x.sameFolders), map[string]bool{}
+	for pair, isSame := range x.sameFolders {
+		isRenamed[pair.To] = isRenamed[pair.To] || isSame && c.before[pair.From] && x.shareOf(pair.To) != nil
+	}
 	for _, l := range x.links {
 		isTaken := l.is(succeeds) || slices.Contains(x.became[l.From], l.To)
 		// A file that may be a missing one speaks only for a folder that is missing too.
-		isSuspect := !l.isBequest && (l.reason == picketv1.Suspicion_REASON_MISSING_FILE || l.is(closes) && x.isOnOtherHost(l.From) && x.isTwin(l))
+		isSuspect := !l.isBequest && (l.reason == picketv1.Suspicion_REASON_MISSING_FILE || x.mayHaveComeFromAfar(l))
 		for _, pair := range x.above(l.Move) {
 			if _, hasNumber := x.sameFolders[pair]; hasNumber { // one of its files bears the number out
 				pairs[pair] = pairs[pair] || isTaken
-			} else if !c.before[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From))) {
+			} else if !c.before[pair.To] && !isRenamed[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From))) {
 				pairs[pair] = false
 			}
 		}
@@ -104,6 +107,13 @@ func (x *textlessMatcher) folderMoves() []Carry {
 // isUnused reports whether a folder's new name has no viewers that were meant for another folder.
 func (x *textlessMatcher) isUnused(name string, c census) bool {
 	return !c.before[name] && !x.reusedFolders[name]
+}
+
+// mayHaveComeFromAfar reports whether a link's file may be its giver's, which can't be checked. One from a share may have been
+// edited on its way, if it has kept its name or its folder's.
+func (x *textlessMatcher) mayHaveComeFromAfar(l *link) bool {
+	isNamesake := stem(l.From) == stem(l.To) || path.Base(path.Dir(l.From)) == path.Base(path.Dir(l.To))
+	return l.is(closes) && x.isOnOtherHost(l.From) && (x.isTwin(l) || isNamesake && x.isConnected(l.From))
 }
 
 // isTwin reports whether the two ends of a link have the same text or bytes.

@@ -52,7 +52,8 @@ func (t *Tree) ownsWalls(from, to string) bool { return t.IsByPath(from, to) && 
 
 // commonAudiences is under how many different rules of shares a sentence must be served, to be open in any file of a share.
 // Each matter may have readers of its own, so that nothing else would show the firm's footer to be open in a new one.
-const commonAudiences = 3
+// A few departments may each keep a copy of a secret.
+const commonAudiences = 10
 
 // witnessBatch is how many files' rules are read at once. The first few nearly always show that a common sentence is open.
 const witnessBatch = 32

@@ -72,6 +72,8 @@ type root struct {
 	isFile            bool
 	// byPath says that its source owns its access lists.
 	byPath bool
+	// isShare says that it is a connected share, whose path has only a copy.
+	isShare bool
 	// recorded is what the cluster has under the name, or nil. used says that the import has files in the root.
 	recorded *picketv1.Root
 	used     bool
@@ -81,7 +83,7 @@ type root struct {
 	spellings spellings
 }
 
-func (r *root) isLocal(host string) bool { return r.used || r.recorded.GetHost() == host }
+func (r *root) isLocal(host string) bool { return r.used || !r.isShare && r.recorded.GetHost() == host }
 
 type roots struct {
 	host string
@@ -108,7 +110,7 @@ func newRoots(recorded []*picketv1.Root) *roots {
 	for _, stored := range recorded {
 		r := &root{
 			name: stored.GetName(), path: string(stored.GetPath()), typed: string(stored.GetTypedPath()),
-			isFile: stored.GetIsFile(), byPath: stored.GetByPath(), recorded: stored,
+			isFile: stored.GetIsFile(), byPath: stored.GetByPath(), isShare: stored.GetHost() == shareHost, recorded: stored,
 		}
 		rs.byName[norm.NFC.String(r.name)], rs.byPath[r.path], rs.byTyped[r.typed], rs.byLoosePath[loose(r.path)] = r, r, r, r
 	}

@@ -27,6 +27,8 @@ type Share struct {
 	Folders map[string]string
 	// Unlisted has the folders that may hold more than the rest says. Nothing has left them.
 	Unlisted map[string]bool
+	// Others has the names of the cluster's connected sources, since release 0.4.0 didn't mark their roots.
+	Others []string
 	// Former turns the identities that release 0.4.0 recorded, which were those of its copy, into the server's.
 	Former map[string]string
 }
@@ -124,7 +126,36 @@ func (t *Tree) withServersIdentity(doc *picketv1.StoredDocument) *picketv1.Store
 func (t *Tree) isConnected(id string) bool {
 	name, _, _ := strings.Cut(id, "/")
 	r := t.roots.named(name)
-	return t.shareOf(id) != nil || r != nil && r.recorded.GetHost() == shareHost
+	return t.shareOf(id) != nil || r != nil && r.isShare
+}
+
+// addUnread makes files without text of those that have no document yet, so that the register keeps their identities.
+func (t *Tree) addUnread(share *Share) {
+	for id, f := range share.Files {
+		if f.Copy == Unread && f.Identity != "" && isVacant(t.stored[id]) {
+			t.unsupported[id] = unreadPath
+		}
+	}
+}
+
+// unreadPath names no file.
+const unreadPath = "\x00"
+
+// linkOtherShares is for a file that has come from another share on the same disk, and so has kept its identity.
+func (m *matcher) linkOtherShares() {
+	known := map[uint64][]string{}
+	for id, doc := range m.stored {
+		if doc.GetFileIdentity() != 0 && doc.GetMovedTo() == "" && m.shareOf(id) == nil && m.isConnected(id) {
+			known[doc.GetFileIdentity()] = append(known[doc.GetFileIdentity()], id)
+		}
+	}
+	for _, to := range m.arrivals {
+		for _, from := range besides(to, known[m.SharedIdentity(to)]) {
+			if m.isRestricted(from, to) {
+				m.suspect(from, to, quotes|closes|derives, picketv1.Suspicion_REASON_UNCHECKED_FILE)
+			}
+		}
+	}
 }
 
 // followPlaces is for a share's files that were saved anew while a folder above them was renamed. Without the rename each would
@@ -176,6 +207,7 @@ func (m *matcher) linkTwins() {
 		return
 	}
 	m.linkFormerTwins()
+	m.linkOtherShares()
 	files := m.options.Share.Files
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(id string) bool { return len(files[id].Twins) == 0 || !isValidID(id) })
 	m.readAccess(ids)

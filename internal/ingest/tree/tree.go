@@ -125,6 +125,11 @@ func Open(
 	}
 	if options.Share != nil {
 		t.renamed = options.Share.Renamed()
+		for _, name := range options.Share.Others {
+			if r := t.roots.named(name); r != nil && r.byPath {
+				r.isShare = true
+			}
+		}
 	}
 	places := make([]place, len(paths))
 	for i, typed := range paths {
@@ -139,6 +144,9 @@ func Open(
 		if err := t.add(ctx, p); err != nil {
 			return nil, err
 		}
+	}
+	if options.Share != nil {
+		t.addUnread(options.Share)
 	}
 	return t, nil
 }

@@ -113,7 +113,10 @@ func (p *pass) reclaim(ctx context.Context) error {
 	return err
 }
 
-func (p *pass) importCopy(ctx context.Context, share *tree.Share, into *imported) error {
+func (p *pass) importCopy(ctx context.Context, share *tree.Share, into *imported) (err error) {
+	if share.Others, err = connect.Sources(ctx, p.Cluster); err != nil {
+		return err
+	}
 	options := p.options
 	options.Source, options.AsOf, options.Folders, options.Progress = p.Name, time.Now(), true, p.Progress
 	options.CacheDir = p.copy.at("cache")

@@ -47,7 +47,7 @@ func (p *pass) survey() survey {
 	p.surveyStored(&s, found)
 	for id, f := range s.Files {
 		if f.Copy == tree.Unread {
-			s.digest += xxh3.HashString(id)
+			s.digest += xxh3.HashString(id + f.Identity)
 		}
 	}
 	for id := range s.Unlisted {
