@@ -35,6 +35,8 @@ var moves = []story{
 	{"AFewPrivateCopiesOpenNothing", aFewPrivateCopiesOpenNothing},
 	{"AnUnreadFileKeepsItsWall", anUnreadFileKeepsItsWall},
 	{"ARenamedFolderIsNoNewOne", aRenamedFolderIsNoNewOne},
+	{"AnotherSharesFooterHidesNothing", anotherSharesFooterHidesNothing},
+	{"AFileFromAnArchiveIsNotTheLastWithItsNumber", aFileFromAnArchiveIsNotTheLastWithItsNumber},
 	{"AServersNamesAreTakenAsTheyAre", aServersNamesAreTakenAsTheyAre},
 	{"AFailedClosingIsToldAtOnce", aFailedClosingIsToldAtOnce},
 	{"AChosenFolderShedsNoGate", aChosenFolderShedsNoGate},
@@ -220,7 +222,7 @@ func aLinkOpensNothing(s *site, c company) {
 	t := s.t
 	links := map[string]string{
 		"pay.txt": "hr/pay.txt", "reports": "hr/reports", "table.txt": "hr/table.dat", "hidden.txt": ".hr/hidden.txt",
-		"smith.txt": "smith/suit.txt", "jones.txt": "jones.txt", "brown.txt": "brown.txt", "gone.txt": "gone.txt", "top": "",
+		"smith.txt": "smith/suit.txt", "jones.txt": "jones.txt", "brown.txt": "brown.txt", "gone.txt": "gone.txt", "offer.txt": "smith/offer.dat",
 	}
 	s.write("public/open.txt", letter, "")
 	for link, target := range links {
@@ -230,6 +232,7 @@ func aLinkOpensNothing(s *site, c company) {
 		require.NoError(t, os.Symlink("../"+target, s.domain.Path(s.share, "public", link)))
 	}
 	s.write("hr/reports/cuts.txt", secret, "")
+	require.NoError(t, os.Symlink("..", s.domain.Path(s.share, "hr/top")))
 	s.admin.SetRules("hr", c.only("ben"))
 	s.admin.SetRules(".hr", c.only("ben"))
 	report := s.pass()
@@ -251,7 +254,7 @@ func aLinkOpensNothing(s *site, c company) {
 	s.picket("retract", "claims/brown.txt")
 	require.NoError(t, os.Remove(s.domain.Path(s.share, "public/gone.txt")))
 	s.pass()
-	s.requireWalled("public/smith.txt", "jones.txt", "gone.txt")
+	s.requireWalled("public/smith.txt", "public/offer.txt", "jones.txt", "gone.txt")
 	require.Empty(t, s.served("ana", "public/brown.txt"))
 	s.pass()
 	require.False(t, s.pass().Changed)
@@ -516,4 +519,34 @@ func aRenamedFolderIsNoNewOne(s *site, _ company) {
 	s.pass()
 	s.requireWalled("jones 2/b.txt")
 	require.NotEmpty(s.t, s.served(walled, "jones 2/c.txt"))
+}
+
+func anotherSharesFooterHidesNothing(s *site, c company) {
+	other := s.another()
+	for i := range 5 {
+		s.write(fmt.Sprint(i, ".txt"), about(fmt.Sprint(i))+" "+footer, c.only("ben"))
+	}
+	s.pass()
+	s.wall("doc", "0.txt")
+	other.write("party.txt", letter+" "+footer, "")
+	other.pass()
+	require.NotEmpty(s.t, other.served(walled, "party.txt"))
+}
+
+// Files that are unpacked on the server's disk have one date, which Samba gives as their birth. Writing over one stands for
+// a later one's getting its inode.
+func aFileFromAnArchiveIsNotTheLastWithItsNumber(s *site, _ company) {
+	t, date := s.t, time.Unix(1_700_000_000, 0)
+	unpack := func(name, text string) {
+		require.NoError(t, os.WriteFile(s.domain.Path(s.share, name), []byte(text), 0o666))
+		require.NoError(t, os.Chtimes(s.domain.Path(s.share, name), date, date))
+	}
+	s.write("staff/list.txt", about("list"), "")
+	unpack("okafor.txt", secret)
+	s.pass()
+	s.picket("retract", "claims/okafor.txt")
+	require.NoError(t, os.Rename(s.domain.Path(s.share, "okafor.txt"), s.domain.Path(s.share, "staff/canteen.txt")))
+	unpack("staff/canteen.txt", letter)
+	s.pass()
+	require.Equal(t, letter, s.served("ana", "staff/canteen.txt"))
 }

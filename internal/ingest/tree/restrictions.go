@@ -2,7 +2,6 @@ package tree
 
 import (
 	"slices"
-	"strings"
 
 	"larkmoor.example/picket/internal/schema/traceset"
 )
@@ -50,11 +49,6 @@ func (t *Tree) IsByPath(from, to string) bool { return t.roots.isByPath(from) &&
 // a connected share: that says its own rules with gates, so its walls are people's.
 func (t *Tree) ownsWalls(from, to string) bool { return t.IsByPath(from, to) && !t.isConnected(from) }
 
-// commonAudiences is under how many different rules of shares a sentence must be served, to be open in any file of a share.
-// Each matter may have readers of its own, so that nothing else would show the firm's footer to be open in a new one.
-// A few departments may each keep a copy of a secret.
-const commonAudiences = 10
-
 // witnessBatch is how many files' rules are read at once. The first few nearly always show that a common sentence is open.
 const witnessBatch = 32
 
@@ -62,7 +56,7 @@ const witnessBatch = 32
 // that it lacks serve the trace, and between them have all of its viewers. Those that skip picks don't count.
 func (m *matcher) isOpen(t traceset.Trace, to string, skip func(id string) bool) bool {
 	unserved, servers := m.viewersToCome(to), m.whereabouts[t].servers
-	gates, audiences := m.gatesToCome(to), map[string]bool{}
+	gates, common := m.gatesToCome(to), m.newCommonness(t)
 	for size := witnessBatch; len(servers) > 0; size *= 4 {
 		batch := servers[:min(size, len(servers))]
 		servers = servers[len(batch):]
@@ -73,7 +67,7 @@ func (m *matcher) isOpen(t traceset.Trace, to string, skip func(id string) bool)
 				continue
 			}
 			if !isSubset(a.Gates, gates) {
-				if audiences[strings.Join(a.Gates, " ")] = true; len(audiences) >= commonAudiences && m.isConnected(to) {
+				if m.isConnected(to) && common.add(id) {
 					return true
 				}
 				continue

@@ -120,7 +120,7 @@ func (m *matcher) matchIdentities() {
 			continue // it is edited in place
 		}
 		for _, from := range besides(to, ids) {
-			if m.wasRenamed(from) || m.identityOf(from) == m.identityOf(to) {
+			if m.wasRenamed(from) || m.identityOf(from) == m.identityOf(to) || m.isUnwritten(to) && !m.hasTextOf(to, m.stored[from]) {
 				continue
 			}
 			l := m.move(from, to)

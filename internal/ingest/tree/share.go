@@ -10,6 +10,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -36,7 +37,10 @@ type Share struct {
 // A SharedFile is one that the server has.
 type SharedFile struct {
 	Identity string
-	Copy     CopyState
+	// IsUnwritten says that its date is its birth. Samba gives that of files from an archive, which may share it, and take each
+	// other's numbers. So it isn't a file with its identity and other bytes.
+	IsUnwritten bool
+	Copy        CopyState
 	// Gates is the sorted keys.GateMeaning of those that its rules call for.
 	Gates []string
 	// Twins is all the ids of a file that has several, as by a link.
@@ -141,21 +145,32 @@ func (t *Tree) addUnread(share *Share) {
 // unreadPath names no file.
 const unreadPath = "\x00"
 
-// linkOtherShares is for a file that has come from another share on the same disk, and so has kept its identity.
+// linkOtherShares is for a file that has the text of one in another share, which may have left. On one disk, it keeps its identity too.
 func (m *matcher) linkOtherShares() {
-	known := map[uint64][]string{}
+	byIdentity, byText := map[uint64][]string{}, map[fingerprint.Sketch][]string{}
 	for id, doc := range m.stored {
-		if doc.GetFileIdentity() != 0 && doc.GetMovedTo() == "" && m.shareOf(id) == nil && m.isConnected(id) {
-			known[doc.GetFileIdentity()] = append(known[doc.GetFileIdentity()], id)
+		if doc.GetMovedTo() == "" && m.shareOf(id) == nil && m.isConnected(id) {
+			byIdentity[doc.GetFileIdentity()], byText[sketchOf(doc)] = append(byIdentity[doc.GetFileIdentity()], id), append(byText[sketchOf(doc)], id)
 		}
 	}
+	delete(byIdentity, 0)
 	for _, to := range m.arrivals {
-		for _, from := range besides(to, known[m.SharedIdentity(to)]) {
+		found := slices.DeleteFunc(slices.Clone(byIdentity[m.SharedIdentity(to)]), func(from string) bool { return m.isUnwritten(to) && !m.hasTextOf(to, m.stored[from]) })
+		if same := byText[m.files[to].sketch]; len(same) <= fewHolders && m.isNew(to) { // or else it is a blank form
+			found = append(found, same...)
+		}
+		for _, from := range besides(to, found) {
 			if m.isRestricted(from, to) {
 				m.suspect(from, to, quotes|closes|derives, picketv1.Suspicion_REASON_UNCHECKED_FILE)
 			}
 		}
 	}
+}
+
+// isUnwritten reports whether a share's file can have no other bytes than it was born with.
+func (t *Tree) isUnwritten(id string) bool {
+	share := t.shareOf(id)
+	return share != nil && share.Files[id].IsUnwritten
 }
 
 // followPlaces is for a share's files that were saved anew while a folder above them was renamed. Without the rename each would

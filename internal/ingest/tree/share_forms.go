@@ -3,9 +3,11 @@ package tree
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/traceset"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // A share is imported day and night, and its server tells most files apart. So there a form links nothing, as if somebody
@@ -72,4 +74,53 @@ func (m *matcher) isCommonName(from, to string) bool {
 		}
 	}
 	return m.namesakes[stem(to)] > 1+fewHolders
+}
+
+// Each matter of a share may have readers of its own, so that no file shows the firm's footer to be open in a new one. But a
+// few departments may each keep a copy of a secret. So a sentence is common by these bounds.
+const (
+	// commonFiles is for files of which none has most of another's sentences. Of files that only differ it takes manyFiles.
+	commonFiles = 3
+	// commonAudiences counts different rules. It alone counts for a sentence that has been retracted somewhere.
+	commonAudiences = 10
+)
+
+// A commonness judges one trace by the files of shares that have it.
+type commonness struct {
+	*matcher
+	isRetracted bool
+	audiences   map[string]bool
+	texts       map[fingerprint.Sketch]bool
+	unlike      []traceset.Set
+}
+
+func (m *matcher) newCommonness(t traceset.Trace) *commonness {
+	return &commonness{matcher: m, isRetracted: len(m.whereabouts[t].retractors) > 0, audiences: map[string]bool{}, texts: map[fingerprint.Sketch]bool{}}
+}
+
+// add takes one more file, and reports whether the trace is now known to be common.
+func (c *commonness) add(id string) bool {
+	if !c.isConnected(id) {
+		return false
+	}
+	c.audiences[strings.Join(c.accessOf(id).Gates, " ")] = true
+	if text := sketchOf(c.stored[id]); !c.isRetracted && !c.texts[text] {
+		c.texts[text] = true
+		own := c.had(id)
+		if !slices.ContainsFunc(c.unlike, func(other traceset.Set) bool { return 2*own.Count(other) > min(len(own), len(other)) }) {
+			c.unlike = append(c.unlike, own)
+		}
+	}
+	return len(c.unlike) >= commonFiles || len(c.texts) >= manyFiles || len(c.audiences) >= commonAudiences
+}
+
+// isCommonInShares reports whether a trace says nothing of any one of the shares' files that have it, though none can be checked.
+func (m *matcher) isCommonInShares(t traceset.Trace) bool {
+	servers := m.whereabouts[t].servers
+	servers = servers[:min(len(servers), witnessBatch)]
+	if len(servers) < commonFiles || !slices.ContainsFunc(servers, m.isConnected) {
+		return false
+	}
+	m.readAccess(servers)
+	return slices.ContainsFunc(servers, m.newCommonness(t).add)
 }

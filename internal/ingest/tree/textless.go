@@ -187,6 +187,9 @@ func (x *textlessMatcher) matchIdentities() {
 	}
 	for _, to := range x.changedFiles() {
 		for _, from := range besides(to, leavers[traces.Identity(x.identityOf(to))]) {
+			if mark := x.before[from].Mark; x.isUnwritten(to) && mark != "" && x.marks[to] != "" && mark != x.marks[to] {
+				continue
+			}
 			if _, isEntry := x.before[from]; isEntry || !x.hasText(to) && !x.wasRenamed(from) {
 				l := x.addLink(from, to, closes, nil)
 				l.isSure, l.byIdentity = true, true

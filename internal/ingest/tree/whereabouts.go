@@ -181,8 +181,9 @@ func (m *matcher) checkOutside(t traceset.Trace) {
 		return
 	}
 	w.isChecked = true
+	isCommon := m.isCommonInShares(t)
 	w.keepers = slices.DeleteFunc(w.keepers, func(id string) bool {
-		if m.isCovered(id) || m.isRenamed(id) {
+		if m.isCovered(id) || m.isRenamed(id) || isCommon && m.isConnected(id) {
 			return false
 		}
 		switch file := m.readOutside(id); {

@@ -53,7 +53,7 @@ func (w *writer) answerSlot(a provisional.Answer, before *slot) {
 	after := before.clone()
 	after.provisional = standing.Without(provisional.IsPermanent)
 	for _, r := range standing {
-		if provisional.IsPermanent(r) {
+		if provisional.IsPermanent(r) && !w.isStrayGate(before) {
 			after.impose(r, keys.ByHand)
 		}
 	}

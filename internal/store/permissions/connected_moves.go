@@ -51,3 +51,16 @@ func (w *writer) gateByPath(c *picketv1.CopyRestrictions) {
 		w.copyGates(above, c.To)
 	}
 }
+
+// isStrayGate reports whether a slot has a gate that a question brought from another share, before the protocol rose.
+func (w *writer) isStrayGate(s *slot) bool {
+	for _, r := range s.provisional {
+		for _, path := range r.Paths {
+			isGiversGate := func(hop *wire.Hop) bool { return w.staysBehind(hop.Giver, s.fact.Relation, string(s.fact.Target)) }
+			if slices.ContainsFunc(path.Hops, isGiversGate) {
+				return true
+			}
+		}
+	}
+	return false
+}

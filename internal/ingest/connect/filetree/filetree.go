@@ -19,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -31,6 +32,7 @@ import (
 	"larkmoor.example/picket/internal/ingest/connect"
 	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // A Source implements connect.Source.
@@ -184,8 +186,12 @@ func (p *pass) refresh(ctx context.Context) error {
 	for name := range p.latest {
 		if p.latest.file(name) != nil && p.isDocument(name) {
 			listed[name] = true
+			for _, twin := range p.latest[name].twins {
+				listed[twin] = validate.ID("id", p.idOf(twin)) == nil
+			}
 		}
 	}
+	maps.DeleteFunc(listed, func(_ string, isValid bool) bool { return !isValid })
 	v, err := p.look(ctx, listed, p.leavers)
 	if err == nil {
 		err = p.checkFolder(ctx, v)

@@ -77,7 +77,7 @@ type Stamp struct {
 	// Both are in nanoseconds since 1970.
 	Modified, Changed int64
 	Setting           uint64
-	// Born is all that a folder's stamp has. Samba may derive it from the other times, so that even a read can move it.
+	// Born is all that counts of a folder's stamp. Samba may derive it from the other times, so that even a read can move it.
 	Born int64
 }
 
@@ -134,7 +134,7 @@ func newListing(root string, entries []*Entry) listing {
 			continue
 		case len(path.Base(name)) > longestName || strings.Count(name, "/") > deepest || validate.ID("id", root+"/"+name) != nil:
 			e.Refused = "its path is too long"
-		case e.Stamp.Size > largestFile:
+		case !e.IsDir && e.Stamp.Size > largestFile:
 			e.Refused = "it is larger than 512 MiB"
 		}
 		l[name] = e

@@ -69,13 +69,18 @@ func (p *pass) surveyLast(s *survey) (found map[uint64]bool) {
 			s.Folders[id] = e.identity()
 			continue
 		}
-		f := tree.SharedFile{Identity: e.identity()}
+		f := tree.SharedFile{Identity: e.identity(), IsUnwritten: e.Stamp.Born == e.Stamp.Modified}
 		identity := traces.Identity(f.Identity)
 		for _, twin := range e.twins {
 			f.Twins = append(f.Twins, p.idOf(twin))
 		}
-		if len(e.twins) > 0 {
-			s.digest += p.view.restrictionsOf(p.Source, name)
+		for _, twin := range e.twins {
+			if last[twin] == nil { // it is passed over, but its folders may have walls
+				s.Files[p.idOf(twin)] = tree.SharedFile{Identity: f.Identity, Twins: f.Twins}
+			}
+			if name == twin || last[twin] == nil {
+				s.digest += p.view.restrictionsOf(p.Source, twin)
+			}
 		}
 		if p.isWitnessed(name, r) {
 			if _, isKnown := meanings[e.Rule]; !isKnown {

@@ -44,14 +44,10 @@ func join(twins []*Entry) {
 		if isRefused = isRefused || e.Rule == nil; e.Rule != nil {
 			all = all.with(e.Rule.Gates)
 		}
-		if !e.IsPassedOver {
-			names = append(names, norm.NFC.String(e.Path))
-		}
+		names = append(names, norm.NFC.String(e.Path))
 	}
 	for _, e := range twins {
-		if len(names) > 1 {
-			e.twins = names
-		}
+		e.twins = names
 		switch {
 		case e.Rule == nil:
 		case isRefused:

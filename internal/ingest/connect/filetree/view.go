@@ -100,7 +100,12 @@ func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, er
 // restrictionsOf stands for all that people have put on a file and its folders.
 func (v *view) restrictionsOf(s *Source, name string) uint64 {
 	all := []any{name, v.limits[name]}
-	for object := v.access[s.fileObject(name)]; object != nil; object = v.access[object.GetParent()] {
+	objects := []*picketv1.ObjectAccess{v.access[s.fileObject(name)]}
+	for name != "." {
+		name = path.Dir(name)
+		objects = append(objects, v.access[s.folderObject(name)])
+	}
+	for _, object := range objects {
 		walls := slices.DeleteFunc(slices.Concat(object.GetBlocked(), object.GetLimits()), func(rule string) bool {
 			return Gate{relation: requires, group: strings.TrimPrefix(rule, requires+" ")}.isOf(s.Name)
 		})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"strings"
 	"sync"
@@ -65,7 +66,12 @@ func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([
 		return err
 	}
 	s.domain.Store(w.judge.domain)
-	info, err := first.share.Stat("")
+	dir, err := first.share.Open("")
+	var info fs.FileInfo
+	if err == nil {
+		info, err = dir.Stat() // only that of an open folder has its number
+		_ = dir.Close()
+	}
 	if err != nil {
 		return fmt.Errorf("reading the share's top folder: %w", markRefusal(err))
 	}
@@ -212,11 +218,9 @@ func (w *walk) describe(c *session, f folder, found []smb2.DirEntryPlus) (entrie
 }
 
 func newEntry(name string, info *smb2.FileStat) *filetree.Entry {
-	e := &filetree.Entry{Path: name, IsDir: info.IsDir(), Number: numberOf(info)}
-	if e.Stamp.Born = info.CreationTime.UnixNano(); !e.IsDir {
-		e.Stamp.Size, e.Stamp.Modified, e.Stamp.Changed = info.Size(), info.ModTime().UnixNano(), info.ChangeTime.UnixNano()
-	}
-	return e
+	return &filetree.Entry{Path: name, IsDir: info.IsDir(), Number: numberOf(info), Stamp: filetree.Stamp{
+		Size: info.Size(), Modified: info.ModTime().UnixNano(), Changed: info.ChangeTime.UnixNano(), Born: info.CreationTime.UnixNano(),
+	}}
 }
 
 const errRules = filetree.Unreadable("its rules are malformed")
@@ -250,5 +254,8 @@ var snapshots = map[string]bool{".zfs": true, ".snap": true, ".snapshot": true, 
 
 // isWithin finds a link that leads back up, which Samba shows as a plain folder. The top of another disk may share only the number.
 func (f *folder) isWithin(e *filetree.Entry) bool {
-	return f != nil && e.Number != "" && (f.Number == e.Number && f.Stamp.Born == e.Stamp.Born || f.above.isWithin(e))
+	if f == nil || e.Number == "" {
+		return false
+	}
+	return f.Number == e.Number && (f.Stamp.Born == e.Stamp.Born || f.Stamp.Modified == e.Stamp.Modified) || f.above.isWithin(e)
 }
