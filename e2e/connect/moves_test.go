@@ -37,6 +37,7 @@ var moves = []story{
 	{"ARenamedFolderIsNoNewOne", aRenamedFolderIsNoNewOne},
 	{"AnotherSharesFooterHidesNothing", anotherSharesFooterHidesNothing},
 	{"AFileFromAnArchiveIsNotTheLastWithItsNumber", aFileFromAnArchiveIsNotTheLastWithItsNumber},
+	{"AnEmptiedFolderHoldsBackOnlyItself", anEmptiedFolderHoldsBackOnlyItself},
 	{"AServersNamesAreTakenAsTheyAre", aServersNamesAreTakenAsTheyAre},
 	{"AFailedClosingIsToldAtOnce", aFailedClosingIsToldAtOnce},
 	{"AChosenFolderShedsNoGate", aChosenFolderShedsNoGate},
@@ -549,4 +550,29 @@ func aFileFromAnArchiveIsNotTheLastWithItsNumber(s *site, _ company) {
 	unpack("staff/canteen.txt", letter)
 	s.pass()
 	require.Equal(t, letter, s.served("ana", "staff/canteen.txt"))
+}
+
+// A scratch folder is cleared, which looks like a missing disk. Meanwhile a walled folder is moved by copying, and then a second, as more goes.
+func anEmptiedFolderHoldsBackOnlyItself(s *site, _ company) {
+	for i := range 60 {
+		s.write(fmt.Sprint(i/10, "/", i, ".txt"), about(fmt.Sprint(i)), "")
+	}
+	for _, name := range []string{"smith/suit.txt", "brown/suit.txt", "jones.txt"} {
+		s.write(name, about(name), "")
+	}
+	s.pass()
+	s.wall("folder", "smith", "brown")
+	s.wall("doc", "jones.txt")
+	require.NoError(s.t, s.admin.Remove("jones.txt"))
+	s.write("open/jones.txt", "Not a word of it is left.", "")
+	for i, folder := range []string{"smith", "brown"} {
+		require.NoError(s.t, s.admin.RemoveAll(fmt.Sprint(i)))
+		require.NoError(s.t, s.admin.Mkdir(fmt.Sprint(i), 0o777))
+		require.NoError(s.t, s.admin.RemoveAll(folder))
+		s.write("open/"+folder+"/suit.txt", about(folder+"/suit.txt"), "")
+		s.write("open/"+folder+"/offer.txt", about(folder), "")
+		_, err := s.tryPass()
+		require.ErrorContains(s.t, err, []string{"is there, but empty", "files are gone"}[i])
+		s.requireWalled("open/"+folder+"/offer.txt", "open/jones.txt")
+	}
 }

@@ -71,7 +71,7 @@ func (x *textlessMatcher) folderPairs(c census, isVacated func(folder string) bo
 		for _, pair := range x.above(l.Move) {
 			if _, hasNumber := x.sameFolders[pair]; hasNumber { // one of its files bears the number out
 				pairs[pair] = pairs[pair] || isTaken
-			} else if !c.before[pair.To] && !isRenamed[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From))) {
+			} else if !c.before[pair.To] && !isRenamed[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From) || x.isOutOfSight(l.From))) {
 				pairs[pair] = false
 			}
 		}
@@ -113,7 +113,7 @@ func (x *textlessMatcher) isUnused(name string, c census) bool {
 // edited on its way, if it has kept its name or its folder's.
 func (x *textlessMatcher) mayHaveComeFromAfar(l *link) bool {
 	isNamesake := stem(l.From) == stem(l.To) || path.Base(path.Dir(l.From)) == path.Base(path.Dir(l.To))
-	return l.is(closes) && x.isOnOtherHost(l.From) && (x.isTwin(l) || isNamesake && x.isConnected(l.From))
+	return l.is(closes) && x.isOutOfSight(l.From) && (x.isTwin(l) || isNamesake && x.isConnected(l.From))
 }
 
 // isTwin reports whether the two ends of a link have the same text or bytes.

@@ -111,6 +111,15 @@ func (t *Tree) isKept(id string) bool {
 	return !t.Has(id) && (t.damaged[id] || share != nil && share.MayHave(id))
 }
 
+// isOutOfSight reports whether nothing tells if a file is still at its id.
+func (t *Tree) isOutOfSight(id string) bool {
+	if share := t.shareOf(id); share != nil {
+		_, isListed := share.Files[id]
+		return !isListed && share.MayHave(id)
+	}
+	return t.isOnOtherHost(id)
+}
+
 // isImported is false of whatever else lies in a share's copy.
 func (t *Tree) isImported(f source.TextFile) bool {
 	share := t.shareOf(f.ID)

@@ -20,7 +20,7 @@ import (
 // A survey is what a pass's walks say of the server.
 type survey struct {
 	*tree.Share
-	// problem describes removals that look like a disk that isn't mounted. Nothing then counts as gone.
+	// problem describes removals that look like a disk that isn't mounted. Those don't count as gone.
 	problem string
 	// digest stands for all that an import would learn. hasNews says that one must see some bytes, whatever that is.
 	digest  uint64
@@ -134,18 +134,20 @@ func (p *pass) surveyStored(s *survey, found map[uint64]bool) {
 		}
 	}
 	isNew := func(e *Entry) bool { return !isStored[traces.Identity(e.identity())] }
-	if s.problem = p.guard(p.walks[len(p.walks)-1], lost, isNew); s.problem != "" {
-		s.Unlisted[p.Name] = true
+	var doubted []string
+	s.problem, doubted = p.guard(p.walks[len(p.walks)-1], lost, isNew)
+	for _, folder := range doubted {
+		s.Unlisted[p.idOf(folder)] = true
 	}
 }
 
 // fewFiles may always go at once, as long as some stay.
 const fewFiles = 10
 
-// guard describes removals that look like a disk that isn't mounted, or returns "".
-func (p *pass) guard(l listing, gone []string, isNew func(*Entry) bool) string {
+// guard describes removals that look like a disk that isn't mounted, and returns the folders that it may belong in.
+func (p *pass) guard(l listing, gone []string, isNew func(*Entry) bool) (problem string, doubted []string) {
 	if len(gone) == 0 || p.MaxRemovals != nil && len(gone) <= *p.MaxRemovals {
-		return ""
+		return "", nil
 	}
 	held, lost, isFilled := p.view.identities, map[string]int{}, map[string]bool{}
 	for _, name := range gone {
@@ -164,15 +166,15 @@ func (p *pass) guard(l listing, gone []string, isNew func(*Entry) bool) string {
 	}
 	var cause string
 	if p.MaxRemovals != nil || len(gone) == len(held) && added == 0 || len(gone)-added > max(fewFiles, len(held)/4) {
-		cause = fmt.Sprintf("%d of %d files are gone", len(gone), len(held))
+		cause, doubted = fmt.Sprintf("%d of %d files are gone", len(gone), len(held)), []string{"."}
 	}
 	for _, folder := range slices.Sorted(maps.Keys(lost)) {
-		if cause == "" && lost[folder] >= fewFiles && l[folder] != nil && !isFilled[folder] {
-			cause = fmt.Sprintf("%s is there, but empty", p.idOf(folder))
+		if lost[folder] >= fewFiles && l[folder] != nil && !isFilled[folder] {
+			cause, doubted = cmp.Or(cause, p.idOf(folder)+" is there, but empty"), append(doubted, folder)
 		}
 	}
 	if cause == "" {
-		return ""
+		return "", nil
 	}
-	return fmt.Sprintf("%s; is a disk not mounted? The missing files are closed, and not deleted. If they are really gone, pass --max-removals %d", cause, len(gone))
+	return fmt.Sprintf("%s; is a disk not mounted? The missing files are closed, and not deleted. If they are really gone, pass --max-removals %d", cause, len(gone)), doubted
 }
