@@ -167,7 +167,7 @@ func (s *session) checkItem(ctx context.Context, in *input, c *census, item sour
 	if line, ok := errors.AsType[*source.Bodiless](err); ok && ctx.Err() == nil {
 		c.addBodiless(line)
 		c.addRow(item, &picketv1.Document{Id: line.ID, SourceVersion: line.SourceVersion})
-		return nil, c.add(&picketv1.Document{Id: line.ID}, p)
+		return nil, c.add(line.Moves, p)
 	}
 	switch {
 	case item.IsFile && errors.As(err, new(badItem)) && ctx.Err() == nil:

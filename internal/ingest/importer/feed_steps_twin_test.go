@@ -15,6 +15,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/ingest/importer"
 )
 
 // A move takes several writes to two stores. These tests put a person's restriction between every two of them, and cut the
@@ -238,5 +239,24 @@ func TestAKeyForDocumentsAloneLoadsAFeedsMove(t *testing.T) {
 		require.NoError(t, s.tryRecords(lines...))
 		require.Equal(t, list(lines[0].id), s.secretsOf("cy"))
 		require.Empty(t, s.secretsOf("ben"))
+	}
+}
+
+// A claim is renumbered on a night when its file can't be read. The next night's export has the text, and may repeat the move.
+func TestALineWithoutTextStillMakesItsMove(t *testing.T) {
+	const move = `"moved_from": ["a"], "moved_at": "2026-01-01"`
+	for _, body := range list(`"text": ""`, `"file": "absent.md"`) {
+		for _, repeated := range list("", move+",") {
+			s := newSite(t)
+			s.Carry = s.permissions.WritePermissions
+			s.importRecords(stepRows + "doc:b,parent,folder:open\n")
+			s.mustPipe(rowOf("a"), rowOf("deleted"), rowOf("kept"))
+			stepRestrictions["wall"](s)
+			_, _ = s.pipe(importer.SyncOptions{}, fmt.Sprintf(`{"id": "b", %s, %s}`, move, body), rowOf("kept")) // it fails for the file, once all else is done
+			s.serves("kept kept")
+			s.mustPipe(fmt.Sprintf(`{"id": "b", %s "text": %q}`, repeated, prose("secret")), rowOf("kept"))
+			require.Equal(t, list("b"), s.secretsOf("cy"))
+			require.Empty(t, s.secretsOf("ben"))
+		}
 	}
 }

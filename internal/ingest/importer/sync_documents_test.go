@@ -102,7 +102,7 @@ func TestTheGuardsOfASyncOfDocuments(t *testing.T) {
 		"lacks all of the last 10":           rowsOf(0, 290),
 		"standard input:300: each line must": append(rowsOf(0, 299), `{"id": "c299", "te`),
 		"only one of chunks, text and file":  append(rowsOf(0, 299), `{"id": "c299", "text": "a", "file": "b.md"}`),
-		"a line with moved_from needs some":  append(rowsOf(0, 299), `{"id": "new", "moved_from": ["c299"], "file": "absent.md"}`),
+		"moved_at is not a time after":       append(rowsOf(0, 299), `{"id": "new", "moved_from": ["c299"], "moved_at": "1970-01-01", "file": "absent.md"}`),
 		`document "c0" appears twice`:        append(rowsOf(0, 300), `{"id": "c0", "text": ""}`),
 	} {
 		_, err := s.pipe(importer.SyncOptions{}, lines...)

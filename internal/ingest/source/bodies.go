@@ -22,6 +22,8 @@ import (
 type Bodiless struct {
 	ID            string
 	SourceVersion *uint64
+	// Moves has the id, with the line's moved_from and moved_at. They count without text.
+	Moves *picketv1.Document
 	// Path is the line's file, if it has one. Cause is nil if the text or the file is merely empty.
 	Path  string
 	Cause error
@@ -128,11 +130,11 @@ func (b *body) fill(doc *picketv1.Document, at textfile.Position, options Option
 		}
 		return doubts, nil
 	}
-	bodiless := &Bodiless{doc.Id, doc.SourceVersion, cmp.Or(path, b.file), err}
-	if len(doc.MovedFrom) > 0 { // to pass over the line would leave the old id in service, and lose its restrictions
-		return nil, errors.New(bodiless.Error() + ", and a line with moved_from needs some")
+	moves := &picketv1.Document{Id: doc.Id, MovedFrom: doc.MovedFrom, MovedAt: doc.MovedAt}
+	if err := validate.Move(moves); err != nil {
+		return nil, err
 	}
-	return nil, bodiless
+	return nil, &Bodiless{doc.Id, doc.SourceVersion, moves, cmp.Or(path, b.file), err}
 }
 
 func (b *body) pathFrom(at textfile.Position, filesIn string) (string, error) {

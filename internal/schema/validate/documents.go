@@ -37,7 +37,7 @@ func PutDocuments(req *picketv1.PutDocumentsRequest, dimensions int) error {
 			return fmt.Errorf("document %s has quotations or stock_marks, which need a load of files", quote(doc.GetId()))
 		}
 		if req.GetLoad().GetOnlyMoves() {
-			return checkMove(doc)
+			return Move(doc)
 		}
 		return checkDocument(doc, dimensions)
 	}

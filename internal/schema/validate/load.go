@@ -68,8 +68,8 @@ func checkQuotations(doc *picketv1.Document) error {
 	return nil
 }
 
-// checkMove checks a document of a load with only_moves.
-func checkMove(doc *picketv1.Document) error {
+// Move checks a document that has only its moves.
+func Move(doc *picketv1.Document) error {
 	if err := checkID("id", doc.GetId()); err != nil {
 		return err
 	}
