@@ -40,18 +40,19 @@ func (s *site) writeByHand(change *picketv1.PermissionChange) {
 	require.NoError(s.t, err)
 }
 
-var stepRestrictions = map[string]func(s *site){
-	"wall":        func(s *site) { s.relate("folder:deal", "blocked", "user:ben") },
-	"wall above":  func(s *site) { s.relate("folder:top", "blocked", "group:temps") },
-	"own wall":    func(s *site) { s.relate("doc:a", "blocked", "user:ben") },
-	"requirement": func(s *site) { s.relate("folder:deal", "requires", "group:staff") },
-	"revocation":  func(s *site) { s.unrelate("folder:deal", "viewer", "group:temps") },
-	"level": func(s *site) {
-		s.writeByHand(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: "folder:top", Level: new(uint32(3))}}})
+// stepRestrictions keep Ben from what is in a folder. Each takes that, and the one above it.
+var stepRestrictions = map[string]func(s *site, folder, above string){
+	"wall":        func(s *site, folder, _ string) { s.relate(folder, "blocked", "user:ben") },
+	"wall above":  func(s *site, _, above string) { s.relate(above, "blocked", "group:temps") },
+	"own wall":    func(s *site, _, _ string) { s.relate("doc:a", "blocked", "user:ben") },
+	"requirement": func(s *site, folder, _ string) { s.relate(folder, "requires", "group:staff") },
+	"revocation":  func(s *site, folder, _ string) { s.unrelate(folder, "viewer", "group:temps") },
+	"level": func(s *site, _, above string) {
+		s.writeByHand(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: above, Level: new(uint32(3))}}})
 	},
-	"end": func(s *site) {
+	"end": func(s *site, folder, _ string) {
 		s.writeByHand(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: &picketv1.Relationship{
-			Object: "folder:deal", Relation: "viewer", Subject: "group:temps", Until: &timestamppb.Timestamp{Seconds: 1e9},
+			Object: folder, Relation: "viewer", Subject: "group:temps", Until: &timestamppb.Timestamp{Seconds: 1e9},
 		}}})
 	},
 }
@@ -78,8 +79,12 @@ func (s *site) secretsOf(user string) (ids []string) {
 }
 
 func (s *site) sendBy(way string, lines []record) error {
-	if way == "import" {
+	switch way {
+	case "import":
 		return s.tryRecords(lines...)
+	case "files":
+		_, err := s.try(importer.Options{}, "top")
+		return err
 	}
 	return (&naiveFeed{site: s}).putInBatches(lines, len(lines))
 }
@@ -97,9 +102,9 @@ func (s *site) beforeEachWrite(before func(write int) error, load func() error) 
 		}
 		return s.permissions.WritePermissions(ctx, req)
 	}
-	s.beforePermissions = s.BeforeCommit
+	s.beforeWrite = s.BeforeCommit
 	err := load()
-	if s.BeforeCommit, s.beforePermissions, s.Carry = nil, nil, s.permissions.WritePermissions; err != nil {
+	if s.BeforeCommit, s.beforeWrite, s.Carry = nil, nil, s.permissions.WritePermissions; err != nil {
 		require.ErrorContains(s.t, err, errInterrupted.Error())
 	}
 	return err != nil
@@ -127,12 +132,15 @@ func eachStepMove(t *testing.T, run func(t *testing.T, way string, lines []recor
 
 // A stepHistory has a person act before one of a move's writes. The move is cut off before the same write or a later one, or never.
 type stepHistory struct {
-	way        string
+	way, oldID string
 	lines      []record
 	act        func(*site)
 	actAt, cut int
 	// isRepeated says that the feed then sends the move again. Otherwise it sends only the text.
 	isRepeated bool
+	// isOnePut says that one put takes the text from the old id and gives it to the new. The last copy follows that put,
+	// so only a load that gets as far as that, or is cut off before the put, is judged, and only at its end.
+	isOnePut bool
 }
 
 // run reports whether the person acted while the old id served the text, and whether the move was cut off.
@@ -143,16 +151,21 @@ func (h stepHistory) run(s *site, user string) (wasInTime, wasCut bool) {
 		}
 	}
 	wasCut = s.beforeEachWrite(func(write int) error {
-		requireKeptOut()
+		if !h.isOnePut {
+			requireKeptOut()
+		}
 		if write == h.actAt {
 			h.act(s)
-			wasInTime = slices.Contains(s.secretsOf("cy"), "a")
+			wasInTime = slices.Contains(s.secretsOf("cy"), h.oldID)
 		}
 		if h.cut != 0 && write >= h.cut {
 			return errInterrupted
 		}
 		return nil
 	}, func() error { return s.sendBy(h.way, h.lines) })
+	if h.isOnePut && wasCut && !slices.Contains(s.secretsOf("cy"), h.oldID) {
+		return wasInTime, wasCut
+	}
 	switch hasEnded := s.live()["a"] == nil; {
 	case wasCut && (h.isRepeated || !hasEnded):
 		require.NoError(s.t, s.sendBy(h.way, h.lines))
@@ -173,8 +186,10 @@ func eachStepHistory(t *testing.T, h stepHistory, run func(stepHistory) (wasInTi
 		}
 		wasCut := true
 		for h.cut = h.actAt; wasCut; h.cut++ {
-			for _, h.isRepeated = range []bool{true, false} {
-				_, wasCut = run(h)
+			h.isRepeated = true
+			if _, wasCut = run(h); wasCut && h.way != "files" {
+				h.isRepeated = false
+				run(h)
 			}
 		}
 	}
@@ -184,7 +199,8 @@ func TestARestrictionFromBeforeAMoveTookEffectFollowsIt(t *testing.T) {
 	eachStepMove(t, func(t *testing.T, way string, lines []record) {
 		for name, restrict := range stepRestrictions {
 			t.Run(name, func(t *testing.T) {
-				eachStepHistory(t, stepHistory{way: way, lines: lines, act: restrict}, func(h stepHistory) (bool, bool) {
+				act := func(s *site) { restrict(s, "folder:deal", "folder:top") }
+				eachStepHistory(t, stepHistory{way: way, oldID: "a", lines: lines, act: act}, func(h stepHistory) (bool, bool) {
 					s := newStepSite(t, "doc:b,parent,folder:open\ndoc:c,parent,folder:open\n")
 					wasInTime, wasCut := h.run(s, "ben")
 					isListed := slices.Contains(slices.Concat(slices.Collect(maps.Values(s.heldByGiver()))...), "doc:shared")
@@ -200,7 +216,7 @@ func TestARestrictionFromBeforeAMoveTookEffectFollowsIt(t *testing.T) {
 func TestAGrantFromBeforeAMergeTookEffectIsCompared(t *testing.T) {
 	for _, way := range list("put", "import") {
 		grant := func(s *site) { s.relate("doc:host", "viewer", "user:con") }
-		eachStepHistory(t, stepHistory{way: way, lines: stepMoves["host"], act: grant}, func(h stepHistory) (bool, bool) {
+		eachStepHistory(t, stepHistory{way: way, oldID: "a", lines: stepMoves["host"], act: grant}, func(h stepHistory) (bool, bool) {
 			return h.run(newStepSite(t, ""), "con")
 		})
 	}
@@ -234,7 +250,7 @@ func TestAMoveThatNeverTookEffectLeavesNoGrant(t *testing.T) {
 func TestAKeyForDocumentsAloneLoadsAFeedsMove(t *testing.T) {
 	for _, shape := range list("rename", "host") {
 		s, lines := newStepSite(t, "doc:b,parent,folder:open\ndoc:host,viewer,user:ben\n"), stepMoves[shape]
-		stepRestrictions["wall"](s)
+		s.relate("folder:deal", "blocked", "user:ben")
 		s.documentsOnly = true
 		require.NoError(t, s.tryRecords(lines...))
 		require.Equal(t, list(lines[0].id), s.secretsOf("cy"))
@@ -251,7 +267,7 @@ func TestALineWithoutTextStillMakesItsMove(t *testing.T) {
 			s.Carry = s.permissions.WritePermissions
 			s.importRecords(stepRows + "doc:b,parent,folder:open\n")
 			s.mustPipe(rowOf("a"), rowOf("deleted"), rowOf("kept"))
-			stepRestrictions["wall"](s)
+			s.relate("folder:deal", "blocked", "user:ben")
 			_, _ = s.pipe(importer.SyncOptions{}, fmt.Sprintf(`{"id": "b", %s, %s}`, move, body), rowOf("kept")) // it fails for the file, once all else is done
 			s.serves("kept kept")
 			s.mustPipe(fmt.Sprintf(`{"id": "b", %s "text": %q}`, repeated, prose("secret")), rowOf("kept"))

@@ -112,7 +112,10 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	}
 	l.warnOfRenumbered()
 	l.lateCuts = plan.PutOffCuts()
-	return l.withdraw(ctx, plan)
+	if err := l.withdraw(ctx, plan); err != nil {
+		return err
+	}
+	return l.closeServedTakers(ctx)
 }
 
 func (l *loader) saveRoots(ctx context.Context, plan *tree.Plan) error {
@@ -194,13 +197,14 @@ func (l *loader) strand(moved map[string]bool) {
 
 // copiesFor lists what the permission store must learn of the plan.
 func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
-	plan := l.plannedMoves
+	plan, isPlacedPass := l.plannedMoves, placed
 	add := func(kind string, c tree.Carry, placed bool) {
 		byPath := l.input.tree.IsByPath(c.From, c.To)
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: kind + c.From, To: kind + c.To, Placed: placed, Guessed: !c.Exact,
 			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter, Anew: c.Withholds,
 			Unchanged: kind == "doc:" && l.input.tree.Keeps(c.To), Provisional: c.Provisional,
+			Afresh: !isPlacedPass && kind == "doc:" && l.isUnderWay(c),
 			Strict: c.From != c.To && !byPath, Declared: c.From != c.To && byPath && !c.Provisional, // rule 1 is certain either way
 		})
 	}
@@ -234,7 +238,11 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 
 // finishMoves also copies the walls that went up at the old places while the import ran.
 func (l *loader) finishMoves(ctx context.Context) error {
-	if err := l.carryRestrictions(ctx, true); err != nil || len(l.successors) == 0 {
+	copies := l.copiesFor(true)
+	for _, c := range copies {
+		c.Afresh = l.isFromEditedFile(c)
+	}
+	if err := l.carry(ctx, copies); err != nil || len(l.successors) == 0 {
 		return err
 	}
 	return l.putDocuments(ctx, "files in the places of moved ones", all)

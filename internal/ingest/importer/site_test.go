@@ -35,8 +35,8 @@ type site struct {
 	// documentsOnly takes the scope permissions away. around, if set, makes each of an import's writes.
 	documentsOnly bool
 	around        func(write func() error) error
-	// beforePermissions, if set, may fail an import's write of permissions.
-	beforePermissions func() error
+	// beforeWrite, if set, may fail an import's write of permissions or withdrawals.
+	beforeWrite func() error
 	// sendsEndedIDs says that the feed has lines for ids that text has left. An import may fail for those, and for nothing else.
 	sendsEndedIDs bool
 }
@@ -92,6 +92,9 @@ func (s *site) WithdrawFiles(
 	ctx context.Context,
 	req *picketv1.WithdrawFilesRequest,
 ) (*picketv1.WithdrawFilesResponse, error) {
+	if err := s.mayWrite(); err != nil {
+		return nil, err
+	}
 	return hooked(ctx, s, s.Store.WithdrawFiles, req)
 }
 
@@ -102,12 +105,17 @@ func (s *site) WritePermissions(
 	if s.documentsOnly {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("no such scope"))
 	}
-	if s.beforePermissions != nil {
-		if err := s.beforePermissions(); err != nil {
-			return nil, err
-		}
+	if err := s.mayWrite(); err != nil {
+		return nil, err
 	}
 	return hooked(ctx, s, s.permissions.WritePermissions, req)
+}
+
+func (s *site) mayWrite() error {
+	if s.beforeWrite == nil {
+		return nil
+	}
+	return s.beforeWrite()
 }
 
 func (s *site) ListPermissions(
