@@ -701,7 +701,7 @@ type CopyRestrictions struct {
 	// What the copy adds, and what later follows it from a vacated id, belongs to the question of the two ids: see ReviewService.
 	// It gives no parent and no grant, whatever guessed says. A folder gets only walls and a level.
 	Provisional bool `protobuf:"varint,30,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// Once placed, the new id is withheld if it has left a folder with a standing revocation, whoever its readers are.
+	// Once placed, the new id is withheld if its folder admits a viewer that is revoked from a folder which it has left.
 	// That is the folder's question. The copy needs no host. Unless it is provisional, its restrictions are certain even if it is guessed.
 	Strict bool `protobuf:"varint,31,opt,name=strict,proto3" json:"strict,omitempty"`
 	// With vacated: the copy itself is certain, but what closes the old id later is provisional at the new one.

@@ -15,7 +15,7 @@ import (
 
 // Rule 4. A folder is the same only by its inode and birth. Any other new folder that takes one of its files gets its walls
 // and level, so that they also cover the files to come. A folder that was there before never does. The permission store
-// withholds whatever leaves a folder with a standing revocation.
+// withholds what leaves a folder with a standing revocation for one that admits the revoked viewer.
 
 // A census has the folders that hold files, at any depth: before the import, and once it is done.
 type census struct{ before, after map[string]bool }

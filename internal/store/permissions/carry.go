@@ -4,8 +4,11 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/provisional"
 )
 
@@ -200,6 +203,7 @@ func (w *writer) keepWallsOf(groups []string, principal, source string) (changed
 
 // carrySlot carries one fact or pin. A wall or level counts as made by hand, since no feed has a row for the
 // new id, and its next sync would list it as missing. One that was only kept stays so, and is listed again.
+// So is one that its feed has dropped already.
 func (w *writer) carrySlot(original, before *slot, link linkKind, source string) (changed bool) {
 	defer w.carryOrigins(original, before.key, source)
 	after, relation := before.clone(), original.fact.Relation
@@ -213,6 +217,10 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 		return w.carryKeptMembership(original, before, source)
 	case original.has(keys.Kept) && len(original.others(keys.Kept)) == 0:
 		return w.carryKept(original, before, source)
+	case w.awaitsLift(original) && (!before.present && before.pin == nil || w.awaitsLift(before) && before.strength() == original.strength()):
+		if !before.present {
+			after.present, after.target, after.sources, after.pin = true, original.target, original.sources, proto.CloneOf(original.pin)
+		}
 	case original.fact.Restricts():
 		if original.present && original.strength() >= before.strength() {
 			after.decideRestriction(edit{source: keys.ByHand, present: true, target: original.target})
@@ -236,6 +244,13 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 		after.listAsGuessed(before)
 	}
 	return w.saveCarried(before, after, source)
+}
+
+// awaitsLift reports whether a document's or folder's restriction is only that of a feed whose files now lack it.
+func (w *writer) awaitsLift(s *slot) bool {
+	isOwn := s.fact.Restricts() && !s.fact.Relation.IsEnd() && !isPrincipal(s.fact.Name()) && !isPrincipal(w.copying.GetTo())
+	return w.tx.Protocol() >= wire.MendsProtocol && isOwn && w.copying != nil && s.present &&
+		len(s.sources) == 1 && len(s.feeds()) == 1 && reason(s.requestOf(s.sources[0]).GetReason()) == missingRow
 }
 
 // mayNotBelong reports whether a slot that is carried over a link is to be listed as a guess.

@@ -169,7 +169,7 @@ func (w *writer) grantsBeyond(doc, other string) []*slot {
 	})
 }
 
-// withholdLeaver keeps a copy's new id from its folder's grants if it has left a folder with a standing revocation.
+// withholdLeaver keeps a copy's new id from its folder's grants if they would undo a revocation on a folder that it has left.
 // Only a strict copy asks about permanent revocations. Any other has had them weighed by withholdIfRevoked.
 // isAsked says that a person has the question, or has answered it.
 func (w *writer) withholdLeaver(c *picketv1.CopyRestrictions, heard hearing) (changed, isAsked bool) {
@@ -205,7 +205,7 @@ func (w *writer) revocationsOf(f *folder, c *picketv1.CopyRestrictions) (all []p
 	if c.Provisional {
 		question = questionOf(c)
 	}
-	if c.Strict && w.hasPins(f) && (w.isFiledAway(f) || len(w.revokedFrom(f).viewers) > 0) {
+	if c.Strict && w.hasPins(f) && (w.isFiledAway(f) || w.admitsRevoked(c.To, f)) {
 		all = append(all, question.Then(provisional.Hop{Giver: f.name, Taker: c.To, Kind: wire.Hop_KIND_REVOKED_FOLDER}))
 		w.tx.Closes(keys.PairKey(f.name, c.To))
 	}
@@ -217,6 +217,15 @@ func (w *writer) revocationsOf(f *folder, c *picketv1.CopyRestrictions) (all []p
 		}
 	}
 	return all
+}
+
+// admitsRevoked reports whether a new id's folders let in a viewer that is revoked from another folder. If they don't, nobody
+// need be asked: the departure keeps that viewer out, whatever is granted later. Up to protocol 8 any revoked viewer counts.
+func (w *writer) admitsRevoked(object string, left *folder) bool {
+	if w.tx.Protocol() < wire.MendsProtocol {
+		return len(w.revokedFrom(left).viewers) > 0
+	}
+	return slices.ContainsFunc(w.audiencesOf(w.folderOf(object)), func(readers *audience) bool { return len(w.regainersOf(left, readers).each) > 0 })
 }
 
 // takenAlong returns a folder with a revoked viewer if it has itself moved below one that was not above it before.
