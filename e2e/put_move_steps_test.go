@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -31,6 +33,20 @@ func (s session) checks(user, id string) bool {
 	return resp.Allowed[0]
 }
 
+// abandonMove gives up a put that waits for the index, once Ana has lost its old id.
+func (s session) abandonMove(c *rig.Cluster, line *pb.Document) {
+	s.t.Helper()
+	c.Pause(c.Role(cluster.Index)...)
+	defer c.Resume(c.Role(cluster.Index)...)
+	ctx, giveUp := context.WithCancel(s.ctx())
+	defer giveUp()
+	failed := make(chan error, 1)
+	go func() { failed <- errorOf(s.PutDocuments(ctx, feedsPut(line))) }()
+	require.Eventually(s.t, func() bool { return !s.checks("ana", line.MovedFrom[0]) }, rig.Patience, 10*time.Millisecond, "the old id ends")
+	giveUp()
+	require.Error(s.t, <-failed)
+}
+
 // A put's text can't be staged, and its feed gives up. The move has taken effect all the same, so that nothing can be
 // put on the old folder while that still has the text. A later put, which names no move, has the old id's restrictions.
 func TestAPutsMoveTakesEffectBeforeItsTextIsStaged(t *testing.T) {
@@ -40,15 +56,7 @@ func TestAPutsMoveTakesEffectBeforeItsTextIsStaged(t *testing.T) {
 	s.put(doc("a", "offer"))
 	require.True(t, s.checks("ana", "a"))
 
-	c.Pause(c.Role(cluster.Index)...)
-	ctx, giveUp := context.WithCancel(s.ctx())
-	failed := make(chan error, 1)
-	go func() { failed <- errorOf(s.PutDocuments(ctx, feedsPut(movedLine(1, "b", "offer", "a")))) }()
-	require.Eventually(t, func() bool { return !s.checks("ana", "a") }, rig.Patience, 10*time.Millisecond, "the old id ends")
-	giveUp()
-	require.Error(t, <-failed)
-	c.Resume(c.Role(cluster.Index)...)
-
+	s.abandonMove(c, movedLine(1, "b", "offer", "a"))
 	s.put(doc("b", "offer"))
 	require.NotNil(t, s.get("ana", "b"))
 	require.Nil(t, s.get("ben", "b"))
@@ -92,4 +100,33 @@ func TestTheVersionThatAMoveEndsIsKeptAsSuperseded(t *testing.T) {
 	onlyMoves.Load.OnlyMoves, onlyMoves.Load.RestrictionsCopied = true, true
 	require.NoError(t, errorOf(s.PutDocuments(s.ctx(), onlyMoves)))
 	require.Equal(t, "first", s.kept("x", 1))
+}
+
+// Two workers load the moves a to b and b to c at once, so that one's copies may overtake the other's.
+func TestOverlappingMovesAreNeverRefusedForGood(t *testing.T) {
+	_, s := start(t, smallClusterWith(cluster.Embedding{}))
+	for n := range 60 {
+		a, b, c := fmt.Sprint("a", n), fmt.Sprint("b", n), fmt.Sprint("c", n)
+		s.permit("folder:claims viewer user:ana", "folder:claims viewer user:ben", "doc:"+a+" parent folder:claims", "doc:"+a+" blocked user:ben")
+		s.put(doc(a, "cellar"))
+		var workers errgroup.Group
+		for _, line := range []*pb.Document{movedLine(1, b, "cellar", a), movedLine(2, c, "cellar", b)} {
+			workers.Go(func() error { return errorOf(s.PutDocuments(s.ctx(), feedsPut(line))) })
+		}
+		require.NoError(t, workers.Wait())
+		s.permit("doc:" + c + " parent folder:claims")
+		require.NotNil(t, s.get("ana", c))
+		require.Nil(t, s.get("ben", c))
+	}
+}
+
+// Between a move and its text, no id serves the document. A person then retracts its folder.
+func TestAFoldersRetractionCoversTextOnItsWayToANewID(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	s.permit("folder:matter viewer user:ana", "doc:a parent folder:matter", "doc:b parent folder:matter", "doc:other parent folder:matter")
+	s.put(doc("a", "diagnosis"), doc("other", "letter"))
+	s.abandonMove(c, movedLine(1, "b", "diagnosis", "a"))
+	mustRun(t, "retract", "--dir", c.Dir, "--folder", "matter")
+	s.loadAt(1, "b", "diagnosis", "a")
+	require.Nil(t, s.get("ana", "b"))
 }

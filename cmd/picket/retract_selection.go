@@ -113,18 +113,27 @@ func (s *retractionSelection) list(
 }
 
 // withoutDeletedOldIDs leaves out the withdrawn ids that a feed's document has left.
-// One that is in question may have a document of its own, which a release would serve.
+// One that is in question may have a document of its own, which a release would serve. And text that has yet to reach its new id
+// can only be retracted by its old one.
 func withoutDeletedOldIDs(cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument) ([]*picketv1.StoredDocument, error) {
-	told, err := describeAll(cmd, c, idsOf(found, (*picketv1.StoredDocument).GetWithdrawn))
+	withdrawn := map[string]bool{}
+	for _, id := range idsOf(found, (*picketv1.StoredDocument).GetWithdrawn) {
+		withdrawn[id] = true
+	}
+	loads := client.Service(c, picketv1connect.NewLoadServiceClient)
+	told, moves, err := feedmoves.Describe(withdrawn, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+		return loads.DescribeDocuments(cmd.Context(), req)
+	})
 	if err != nil || len(told) == 0 {
 		return found, err
 	}
+	feed := feedmoves.NewLoad(nil, told, moves)
 	held, err := heldInQuestion(cmd, c)
 	return slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool {
 		_, isHeld := held["doc:"+doc.Id]
 		record := told[doc.Id]
 		isEarlier := record.GetLeftAt() == 0 && record.GetMovedTo() != "" // the upgrade has yet to end it
-		return (isEarlier || feedmoves.StandingIn(record).HasEnded()) && !isHeld
+		return withdrawn[doc.Id] && (isEarlier || feedmoves.StandingIn(record).HasEnded()) && !isHeld && !feed.IsInTransit(doc.Id)
 	}), err
 }
 
@@ -136,7 +145,8 @@ func withoutLeadingOut(
 	find = func(ids []string) error {
 		others, err := othersReached(cmd, c, ids, selected, options)
 		maps.DeleteFunc(others, func(_ string, doc *picketv1.StoredDocument) bool {
-			return doc.MovedTo != "" || doc.Origin == picketv1.Origin_ORIGIN_FILE // another old id, or a file with some of the text
+			// It is another old id, a new one without text yet, or a file with some of the text.
+			return doc.MovedTo != "" || doc.Placeholder || doc.Origin == picketv1.Origin_ORIGIN_FILE
 		})
 		switch {
 		case err != nil || len(others) == 0:

@@ -1526,6 +1526,7 @@ type Load struct {
 	// The gateway does so anyway for a move that owes its copy: see Move.owes_copy.
 	RestrictionsCopied bool `protobuf:"varint,20,opt,name=restrictions_copied,json=restrictionsCopied,proto3" json:"restrictions_copied,omitempty"`
 	// Records the documents' moves, which ends their old ids, and loads no text. A document needs only id, moved_from and moved_at.
+	// One that names its own id keeps the stored version in service, if its source_version is no higher than that one's.
 	OnlyMoves bool `protobuf:"varint,120,opt,name=only_moves,json=onlyMoves,proto3" json:"only_moves,omitempty"`
 	// With only_moves: another cluster has loaded these moves whole, so their lines pass on nothing more when they come.
 	MovesSettled bool `protobuf:"varint,171,opt,name=moves_settled,json=movesSettled,proto3" json:"moves_settled,omitempty"`

@@ -185,9 +185,16 @@ func oldIDsOf(cmd *wire.VersionCommand) (ids []string) {
 // endedBy returns the ids whose live versions a command's moves take out of service. The moves' lines are yet to replace them.
 // A held document's version is kept already.
 func endedBy(cmd *wire.VersionCommand, stored map[string]*wire.Version) (ids []string) {
+	proofs := map[string]*wire.VersionCommand_Proof{}
+	for _, put := range cmd.Puts {
+		proofs[put.Id] = put.Proof
+	}
 	for _, move := range cmd.Moves {
 		v := stored[move.From]
 		standing := feedmoves.StandingOf(v)
+		if proof := proofs[move.From]; proof != nil {
+			standing.LineAt, standing.Stays = proof.LineAt, proof.Stays
+		}
 		if move.Pending && v != nil && !v.Retracted && !v.Held && !standing.Outlasts(standing.EndOf(move.At)) && protocol.InForce(wire.MendsProtocol) {
 			ids = append(ids, move.From)
 		}

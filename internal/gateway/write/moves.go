@@ -3,6 +3,7 @@ package write
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/write/loading"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/store/versions"
 )
@@ -80,7 +82,7 @@ func (m *mover) commitRecording(ctx context.Context, plan *loading.Plan, replann
 		return 0, err
 	}
 	w.command.Bulk = m.put.command.Bulk
-	kept, err := w.addCopies(ctx, w, plan.Recording, nil, replanned)
+	kept, err := w.addCopies(ctx, w, plan.Recording, make([]*picketv1.Document, len(plan.Recording.Puts)), replanned)
 	if err == nil {
 		err = w.confirmKeeping(ctx)
 	}
@@ -150,16 +152,19 @@ func (c *copyWrites) write(ctx context.Context, svc *Service, source string, wri
 
 // explain keeps a put that has done something from being refused as if it had done nothing.
 func (m *mover) explain(err error) error {
-	if err == nil || !m.hasRecorded && len(m.copies.revisions) == 0 {
+	code, reason := connect.CodeOf(err), refusal.ReasonOf(err)
+	isFinal := code != connect.CodeResourceExhausted && code != connect.CodeUnavailable && code != connect.CodeAborted
+	switch {
+	case reason == "" || reason == feedmoves.Ended, !m.hasRecorded && (isFinal || len(m.copies.revisions) == 0):
 		return err
+	case isFinal:
+		code = connect.CodeAborted
+	case code == connect.CodeResourceExhausted:
+		code, reason = connect.CodeUnavailable, refusal.CatchingUp
 	}
-	const done = "some of the request has taken effect, and its moves may have ended their old ids; the rest was refused: %s"
-	switch code := connect.CodeOf(err); code {
-	case connect.CodeResourceExhausted:
-		return refusal.Unavailable(refusal.CatchingUp, done, refusal.Message(err))
-	case connect.CodeUnavailable, connect.CodeAborted:
-		return refusal.New(code, refusal.ReasonOf(err), done, refusal.Message(err))
-	default:
-		return err
+	rest := strings.NewReplacer("nothing was done", "no text was stored", "Nothing was done", "No text was stored").Replace(refusal.Message(err))
+	if !m.hasRecorded {
+		return refusal.New(code, reason, "the moves' restrictions have been copied, but the rest was refused: %s", rest)
 	}
+	return refusal.New(code, reason, "the moves have ended their old ids, but the rest was refused: %s", rest)
 }

@@ -43,6 +43,8 @@ type input struct {
 	takesDates bool
 	// movedFrom has the earlier ids of the documents that name some.
 	movedFrom map[string][]string
+	// rests has the lines that name their own ids, and have a source_version. They have only that, and their times.
+	rests []*picketv1.Document
 	// movedAt has the times of those that give one, as feedmoves.TimeOf reads them.
 	movedAt map[string]int64
 	// textFrom has the other documents that any names as givers of its text.
@@ -128,6 +130,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
 	in.feedItems, in.rows, in.namesFiles = len(in.ids)-len(in.tree.Files), c.rows.Load(), c.namesFiles.Load()
+	in.rests = c.rests
 	in.movedFrom, in.movedAt, in.textFrom, in.digests = c.movedFrom, c.movedAt, c.textFrom, c.digests
 	kept := in.noteTextless(c.textless)
 	if s.mirrorsFolders = options.Folders; s.mirrorsFolders {
@@ -299,7 +302,8 @@ type census struct {
 	// rows and namesFiles are as in input.
 	rows       atomic.Uint64
 	namesFiles atomic.Bool
-	// movedFrom, movedAt, textFrom and digests are as in input.
+	// rests, movedFrom, movedAt, textFrom and digests are as in input.
+	rests     []*picketv1.Document
 	movedAt   map[string]int64
 	movedFrom map[string][]string
 	textFrom  map[string][]string
@@ -341,6 +345,9 @@ func (c *census) add(doc *picketv1.Document, p place) error {
 		c.places[doc.GetId()] = p
 		if len(doc.GetMovedFrom()) > 0 {
 			c.movedFrom[doc.GetId()], c.digests[doc.GetId()] = doc.GetMovedFrom(), fingerprint.Digest(doc)
+		}
+		if slices.Contains(doc.GetMovedFrom(), doc.GetId()) && doc.SourceVersion != nil {
+			c.rests = append(c.rests, &picketv1.Document{Id: doc.Id, MovedFrom: []string{doc.Id}, MovedAt: doc.MovedAt, SourceVersion: doc.SourceVersion})
 		}
 		if doc.GetMovedAt() != nil {
 			c.movedAt[doc.GetId()], c.digests[doc.GetId()] = feedmoves.TimeOf(doc.GetMovedAt()), fingerprint.Digest(doc)

@@ -96,7 +96,10 @@ func (l *loader) feedCopies(placed bool) (copies []*picketv1.CopyRestrictions) {
 // endOldIDs records the input's moves without their text, and makes the copies that they then owe.
 func (l *loader) endOldIDs(ctx context.Context) error {
 	lines := l.dueMoves()
-	err := l.sendMoves(ctx, lines, false)
+	err := l.keepNewerRests(ctx, lines)
+	if err == nil {
+		err = l.sendMoves(ctx, lines, false)
+	}
 	if connect.CodeOf(err) == connect.CodePermissionDenied { // they name ids beyond the key
 		moved := map[string]bool{}
 		for _, r := range l.renumbered {
@@ -116,6 +119,18 @@ func (l *loader) endOldIDs(ctx context.Context) error {
 		l.owingMoves = lines
 	}
 	return err
+}
+
+// keepNewerRests comes before the moves. If a split comes late, its rest may be stored already, and its move must not end that.
+func (l *loader) keepNewerRests(ctx context.Context, moves []*picketv1.Document) error {
+	isLeft := map[string]bool{}
+	for _, line := range moves {
+		for _, from := range line.GetMovedFrom() {
+			isLeft[from] = true
+		}
+	}
+	rests := slices.DeleteFunc(slices.Clone(l.input.rests), func(line *picketv1.Document) bool { return !isLeft[line.Id] || l.foreign[line.Id] })
+	return l.sendMoves(ctx, rests, false)
 }
 
 // prepareHosts comes before the ids in service get their text, and before the rows that grant. It returns the rest of those.

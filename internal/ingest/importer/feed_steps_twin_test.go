@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -274,5 +275,38 @@ func TestALineWithoutTextStillMakesItsMove(t *testing.T) {
 			require.Equal(t, list("b"), s.secretsOf("cy"))
 			require.Empty(t, s.secretsOf("ben"))
 		}
+	}
+}
+
+// A claim is split, and its rest is then edited. The edit comes first, and its feed never sends it again.
+func TestALateSplitLeavesItsNewerRestInService(t *testing.T) {
+	line := func(r record, sourceVersion uint64) *picketv1.Document {
+		doc := r.document()
+		doc.SourceVersion = &sourceVersion
+		return doc
+	}
+	for _, way := range list("put", "import") {
+		s := newSite(t)
+		s.Carry = s.permissions.WritePermissions
+		send := func(docs ...*picketv1.Document) {
+			if way == "put" {
+				_, err := s.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: docs, Load: &picketv1.Load{}})
+				require.NoError(t, err)
+				return
+			}
+			var lines []string
+			for _, doc := range docs {
+				encoded, err := protojson.Marshal(doc)
+				require.NoError(t, err)
+				lines = append(lines, string(encoded)+"\n")
+			}
+			s.loadLines(lines...)
+		}
+		send(line(record{id: "a", text: list("secret", "rest")}, 1))
+		send(line(record{id: "a", text: list("edited")}, 3))
+		send(line(stepMoves["split"][0], 2), line(stepMoves["split"][1], 2))
+		s.serves("a edited", "b secret")
+		s.relate("doc:a", "blocked", "user:ben")
+		require.Empty(t, s.closings()["b"], way)
 	}
 }

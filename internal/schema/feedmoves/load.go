@@ -105,6 +105,13 @@ func (l *Load) OnlyDates(m *picketv1.Move) bool { return l.dating[m] }
 // Onward returns the ids that a move's text goes to, its new id included.
 func (l *Load) Onward(m *picketv1.Move) []string { return IDsOf(Graph(l.MovesFrom).Follow(m), m.From) }
 
+// IsInTransit reports whether text has left an ended id, and has yet to be stored under an id that it goes to.
+func (l *Load) IsInTransit(id string) bool {
+	return slices.ContainsFunc(Graph(l.MovesFrom).StandsFor(id, l.stored(id)), func(a Arrival) bool {
+		return a.Pending && (a.OwesCopy || !l.hasHadText(a.To) && !l.stored(a.To).HasEnded())
+	})
+}
+
 func (l *Load) stored(id string) Standing { return StandingIn(l.records[id]) }
 
 // StandingOf returns an id's standing after the load's moves, and before its own line.

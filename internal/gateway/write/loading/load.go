@@ -58,8 +58,7 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		l.next.TouchableKeys = factBits(l.GetPatchedKeys()...)
 	}
 	if l.GetOnlyMoves() {
-		l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
-		return step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome}, nil
+		return l.onlyMove(), nil
 	}
 	l.judge()
 	l.order = l.stored.gate.Order(l.latest, l.doc.SourceVersion)

@@ -115,6 +115,18 @@ func (l *load) judge() {
 	}
 }
 
+// onlyMove is the step of a line without its text. If its source_version shows that the stored version came after it,
+// that version is the rest of its split, and stays in service.
+func (l *load) onlyMove() step {
+	l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
+	s := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome}
+	if l.isOutdated() && !l.latest.Retracted {
+		l.judge()
+		s.put.Proof, s.read = l.newProof(), []string{l.doc.GetId()}
+	}
+	return s
+}
+
 // turnAway makes no version of a line that rule 1 keeps out. One that is known to bring nothing new needs nobody's attention.
 func (l *load) turnAway() step {
 	s := l.confirm()

@@ -26,6 +26,11 @@ func recording(put *wire.VersionCommand, due []*picketv1.Move, moves *feedmoves.
 			cmd.Moves = append(cmd.Moves, &wire.VersionCommand_FeedMove{From: m.From, To: m.To, At: m.At, Pending: true})
 		}
 	}
+	for _, p := range put.Puts {
+		if p.Version == nil && p.Proof != nil { // the stored version is from after the move, which so doesn't end it
+			cmd.Puts = append(cmd.Puts, &wire.VersionCommand_Put{Id: p.Id, Proof: p.Proof})
+		}
+	}
 	for _, seen := range put.Seen {
 		cmd.Seen = append(cmd.Seen, &wire.VersionCommand_Seen{Id: seen.Id, Number: seen.Number, Written: seen.Written, ExpiryWritten: seen.ExpiryWritten})
 	}
