@@ -1530,7 +1530,7 @@ type Load struct {
 	OnlyMoves bool `protobuf:"varint,120,opt,name=only_moves,json=onlyMoves,proto3" json:"only_moves,omitempty"`
 	// With only_moves: another cluster has loaded these moves whole, so their lines pass on nothing more when they come.
 	MovesSettled bool `protobuf:"varint,171,opt,name=moves_settled,json=movesSettled,proto3" json:"moves_settled,omitempty"`
-	// With only_moves and restrictions_copied: the caller has sent the copies since these moves were recorded, so they owe none.
+	// With restrictions_copied: the caller has sent the copies afresh since it recorded these moves with only_moves, so the gateway makes none.
 	CopiedSinceRecorded bool `protobuf:"varint,210,opt,name=copied_since_recorded,json=copiedSinceRecorded,proto3" json:"copied_since_recorded,omitempty"`
 	// A document whose id has ended gets the outcome KIND_ID_ENDED. Otherwise the call fails with the reason ID_ENDED,
 	// though its moves and its other documents are loaded.

@@ -255,7 +255,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 			e.doc.FileIdentity = l.input.tree.FileIdentity(e.doc.GetId())
 		}
 		if !kind.files && !l.onlyExpiries && (len(e.doc.GetMovedFrom()) > 0 || e.doc.GetMovedAt() != nil) {
-			req.Load.RestrictionsCopied = !l.isDenied
+			req.Load.RestrictionsCopied, req.Load.CopiedSinceRecorded = !l.isDenied, !l.isDenied && l.movesOweCopies
 		}
 		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be refused
 			e.doc.MovedFrom, e.doc.MovedAt = nil, nil

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -98,7 +97,7 @@ func (l *loader) endOldIDs(ctx context.Context) error {
 	lines := l.dueMoves()
 	err := l.keepNewerRests(ctx, lines)
 	if err == nil {
-		err = l.sendMoves(ctx, lines, false)
+		err = l.sendMoves(ctx, lines)
 	}
 	if connect.CodeOf(err) == connect.CodePermissionDenied { // they name ids beyond the key
 		moved := map[string]bool{}
@@ -115,9 +114,6 @@ func (l *loader) endOldIDs(ctx context.Context) error {
 	if l.isDenied {
 		l.renumbered = nil
 	}
-	if l.movesOweCopies && !l.isDenied {
-		l.owingMoves = lines
-	}
 	return err
 }
 
@@ -130,52 +126,12 @@ func (l *loader) keepNewerRests(ctx context.Context, moves []*picketv1.Document)
 		}
 	}
 	rests := slices.DeleteFunc(slices.Clone(l.input.rests), func(line *picketv1.Document) bool { return !isLeft[line.Id] || l.foreign[line.Id] })
-	return l.sendMoves(ctx, rests, false)
+	return l.sendMoves(ctx, rests)
 }
 
-// prepareHosts comes before the ids in service get their text, and before the rows that grant. It returns the rest of those.
-func (l *loader) prepareHosts(ctx context.Context, grants []rules.Step) ([]rules.Step, error) {
-	rest, err := l.placeNewOldIDs(ctx, grants)
-	if err != nil {
-		return nil, err
-	}
-	return rest, l.payCopies(ctx, onlyStored)
-}
-
-// prepareNewIDs follows all rows, and comes before the other ids get their text.
-func (l *loader) prepareNewIDs(ctx context.Context) error {
-	if err := l.closeWaitingHosts(ctx); err != nil {
-		return err
-	}
-	if err := l.carryRestrictions(ctx, true); err != nil {
-		return err
-	}
-	return l.payCopies(ctx, all)
-}
-
-// payCopies tells the version store that moves have had all their copies, and so lets their text in.
-// Ids in service have had theirs before the rows that grant, and the others only once those have placed them.
-func (l *loader) payCopies(ctx context.Context, which selection) error {
-	isServed := map[string]bool{}
-	for _, r := range l.renumbered {
-		isServed[r.To] = r.IsServed
-	}
-	var paid []*picketv1.Document
-	l.owingMoves = slices.DeleteFunc(l.owingMoves, func(line *picketv1.Document) bool {
-		isPaid := which != onlyStored || isServed[line.GetId()]
-		if isPaid {
-			paid = append(paid, line)
-		}
-		return isPaid
-	})
-	return l.sendMoves(ctx, paid, true)
-}
-
-// dueMoves returns the lines with moves to record, with nothing else. The earliest come first, as their copies do.
+// dueMoves returns the lines with moves to record, with nothing else.
 func (l *loader) dueMoves() (lines []*picketv1.Document) {
-	ids := slices.Sorted(maps.Keys(l.input.movedFrom))
-	slices.SortStableFunc(ids, func(a, b string) int { return cmp.Compare(l.input.movedAt[a], l.input.movedAt[b]) })
-	for _, id := range ids {
+	for _, id := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
 		doc := &picketv1.Document{Id: id}
 		for _, m := range l.feed.Due(id) {
 			if !l.feed.OnlyDates(m) { // only its line shows that
@@ -192,13 +148,11 @@ func (l *loader) dueMoves() (lines []*picketv1.Document) {
 	return lines
 }
 
-func (l *loader) sendMoves(ctx context.Context, lines []*picketv1.Document, areCopiedSince bool) error {
+func (l *loader) sendMoves(ctx context.Context, lines []*picketv1.Document) error {
 	for some := range slices.Chunk(lines, batchItems) {
 		_, err := patiently(ctx, l.cluster.PutDocuments, &picketv1.PutDocumentsRequest{
 			Documents: some, RequestId: rand.Text(),
-			Load: &picketv1.Load{
-				Source: l.sourceName(), OnlyMoves: true, RestrictionsCopied: !l.isDenied, CopiedSinceRecorded: areCopiedSince, Rerunnable: true,
-			},
+			Load: &picketv1.Load{Source: l.sourceName(), OnlyMoves: true, RestrictionsCopied: !l.isDenied, Rerunnable: true},
 		})
 		if l.noteWrite(err); err != nil {
 			return err

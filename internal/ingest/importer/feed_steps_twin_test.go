@@ -16,7 +16,9 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/write/loading"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A move takes several writes to two stores. These tests put a person's restriction between every two of them, and cut the
@@ -109,6 +111,15 @@ func (s *site) beforeEachWrite(before func(write int) error, load func() error) 
 		require.ErrorContains(s.t, err, errInterrupted.Error())
 	}
 	return err != nil
+}
+
+func failFrom(cut int) func(write int) error {
+	return func(write int) error {
+		if write >= cut {
+			return errInterrupted
+		}
+		return nil
+	}
 }
 
 // withoutMoves is the next night of a feed that names each move only once.
@@ -228,13 +239,7 @@ func TestAMoveThatNeverTookEffectLeavesNoGrant(t *testing.T) {
 	for _, way := range list("put", "import") {
 		for cut := 1; ; cut++ {
 			s := newStepSite(t, "")
-			h := stepHistory{way: way, lines: stepMoves["rename"]}
-			s.beforeEachWrite(func(write int) error {
-				if write >= cut {
-					return errInterrupted
-				}
-				return nil
-			}, func() error { return s.sendBy(way, h.lines) })
+			s.beforeEachWrite(failFrom(cut), func() error { return s.sendBy(way, stepMoves["rename"]) })
 			if s.live()["a"] == nil {
 				require.Greater(t, cut, 1)
 				break
@@ -309,4 +314,53 @@ func TestALateSplitLeavesItsNewerRestInService(t *testing.T) {
 		s.relate("doc:a", "blocked", "user:ben")
 		require.Empty(t, s.closings()["b"], way)
 	}
+}
+
+// A merge is cut off at any write before its text. Con is then given the host, which has only its own text still.
+func TestAGrantBetweenAFailedMergeAndItsTextIsCompared(t *testing.T) {
+	lines := stepMoves["host"]
+	for _, way := range list("put", "import") {
+		for _, next := range [][]record{lines, withoutMoves(lines)} {
+			for cut := 1; ; cut++ {
+				s := newStepSite(t, "")
+				s.beforeEachWrite(failFrom(cut), func() error { return s.sendBy(way, lines) })
+				if slices.Contains(s.paragraphs(), "host secret") {
+					break
+				} else if s.live()["a"] != nil {
+					continue
+				}
+				s.relate("doc:host", "viewer", "user:con")
+				require.NoError(t, s.sendBy(way, next))
+				require.Equal(t, list("host"), s.secretsOf("cy"))
+				require.Empty(t, s.secretsOf("con"), "%s, cut at %d", way, cut)
+			}
+		}
+	}
+}
+
+// A rename into a folder with one more reader is sent twice. One request ends between two of the other's reads.
+func TestARenameThatOvertakesItsRepeatIsNoMerge(t *testing.T) {
+	for overtakeAt, wasOvertaken := 1, true; wasOvertaken; overtakeAt++ {
+		s, lines := newStepSite(t, "doc:b,parent,folder:open\nfolder:open,viewer,user:bo\n"), stepMoves["rename"]
+		reads := 0
+		s.Backend = watchedBackend{s.Backend, func() {
+			if reads++; reads == overtakeAt {
+				require.NoError(t, s.sendBy("put", lines))
+			}
+		}}
+		require.NoError(t, s.sendBy("put", lines))
+		wasOvertaken, reads = reads >= overtakeAt, overtakeAt
+		require.Equal(t, list("b"), s.secretsOf("cy"), "at read %d", overtakeAt)
+	}
+}
+
+// A watchedBackend calls a function before each read of the version store.
+type watchedBackend struct {
+	loading.Backend
+	before func()
+}
+
+func (b watchedBackend) Read(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+	b.before()
+	return b.Backend.Read(ctx, req)
 }

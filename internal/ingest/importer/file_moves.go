@@ -19,10 +19,11 @@ func (l *loader) isUnderWay(c tree.Carry) bool {
 	return l.movesOweCopies && c.From != c.To && (files.Serves(c.From) || files.Serves(c.To) && !files.Keeps(c.To))
 }
 
-// closeServedTakers follows the withdrawals. A file that is served may get its new text before any other copy is made.
-func (l *loader) closeServedTakers(ctx context.Context) error {
-	if l.isDenied {
-		return nil
+// withdrawMoved makes the withdrawals, and then the copies to the files that are served. Those may get their new text before
+// any other copy is made.
+func (l *loader) withdrawMoved(ctx context.Context, plan *tree.Plan) error {
+	if err := l.withdraw(ctx, plan); err != nil || l.isDenied {
+		return err
 	}
 	return l.carry(ctx, slices.DeleteFunc(l.copiesFor(false), func(c *picketv1.CopyRestrictions) bool {
 		return !c.GetAfresh() || !c.GetPlaced()

@@ -200,7 +200,7 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	if replacing && len(plan.Open) > 0 {
-		if plan.Open, err = l.prepareHosts(ctx, plan.Open); err != nil {
+		if plan.Open, err = l.placeNewOldIDs(ctx, plan.Open); err != nil {
 			return err
 		}
 		if err := l.putDocuments(ctx, "stored documents", onlyStored); err != nil {
@@ -211,7 +211,10 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	l.exportID = "" // what follows only restricts
-	if err := l.prepareNewIDs(ctx); err != nil {
+	if err := l.closeWaitingHosts(ctx); err != nil {
+		return err
+	}
+	if err := l.carryRestrictions(ctx, true); err != nil {
 		return err
 	}
 	if err := l.saveRegister(ctx); err != nil {

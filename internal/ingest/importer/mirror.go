@@ -27,8 +27,6 @@ type moves struct {
 	feed *feedmoves.Load
 	// movesOweCopies is as in picket.v1.DescribeDocumentsResponse.
 	movesOweCopies bool
-	// owingMoves has the lines whose moves payCopies has yet to report.
-	owingMoves []*picketv1.Document
 	// lateCuts are recorded after the puts, unless some have been left to another key.
 	lateCuts []*picketv1.Transfer
 	// successors is the files that stand where one has moved away from. They are put last: until
@@ -112,10 +110,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	}
 	l.warnOfRenumbered()
 	l.lateCuts = plan.PutOffCuts()
-	if err := l.withdraw(ctx, plan); err != nil {
-		return err
-	}
-	return l.closeServedTakers(ctx)
+	return l.withdrawMoved(ctx, plan)
 }
 
 func (l *loader) saveRoots(ctx context.Context, plan *tree.Plan) error {

@@ -29,8 +29,8 @@ func checkLoad(load *picketv1.Load) error {
 	if load.GetOnlyMoves() && (load.GetFiles() || load.GetOnlyExpiries()) {
 		return errors.New("load.only_moves goes with neither files nor only_expiries")
 	}
-	if load.GetCopiedSinceRecorded() && (!load.GetOnlyMoves() || !load.GetRestrictionsCopied()) {
-		return errors.New("load.copied_since_recorded needs only_moves and restrictions_copied")
+	if load.GetCopiedSinceRecorded() && (load.GetOnlyMoves() || !load.GetRestrictionsCopied()) {
+		return errors.New("load.copied_since_recorded needs restrictions_copied, and doesn't go with only_moves")
 	}
 	const mostPatchedKeys = 16
 	if keys := len(load.GetPatchedKeys()); keys > mostPatchedKeys || keys > 0 && !load.GetFiles() {

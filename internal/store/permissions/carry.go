@@ -217,14 +217,8 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 		return w.carryKeptMembership(original, before, source)
 	case original.has(keys.Kept) && len(original.others(keys.Kept)) == 0:
 		return w.carryKept(original, before, source)
-	case w.awaitsLift(original) && (!before.present && before.pin == nil || w.awaitsLift(before) && before.strength() == original.strength()):
-		if !before.present {
-			after.present, after.target, after.sources, after.pin = true, original.target, original.sources, proto.CloneOf(original.pin)
-		}
 	case original.fact.Restricts():
-		if original.present && original.strength() >= before.strength() {
-			after.decideRestriction(edit{source: keys.ByHand, present: true, target: original.target})
-		}
+		w.carryRestriction(original, after)
 	case w.protocol2 && original.pin.GetClosed() && !original.present:
 		if !before.present {
 			after.close(edit{source: keys.ByHand})
@@ -244,6 +238,17 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 		after.listAsGuessed(before)
 	}
 	return w.saveCarried(before, after, source)
+}
+
+// carryRestriction is carrySlot's rule for a wall, level or limit.
+func (w *writer) carryRestriction(original, to *slot) {
+	switch awaitsLift := w.awaitsLift(original); {
+	case awaitsLift && !to.present && to.pin == nil:
+		to.present, to.target, to.sources, to.pin = true, original.target, original.sources, proto.CloneOf(original.pin)
+	case awaitsLift && w.awaitsLift(to) && to.strength() == original.strength(): // a repeat
+	case original.present && original.strength() >= to.strength():
+		to.decideRestriction(edit{source: keys.ByHand, present: true, target: original.target})
+	}
 }
 
 // awaitsLift reports whether a document's or folder's restriction is only that of a feed whose files now lack it.

@@ -36,14 +36,14 @@ func (s Service) planCopies(ctx context.Context, plan *Plan, req *picketv1.PutDo
 		due = append(due, stored.moves.Due(doc.GetId())...)
 	}
 	if load.GetOnlyMoves() && load.GetRestrictionsCopied() { // the caller takes the steps itself
-		if load.GetCopiedSinceRecorded() || load.GetMovesSettled() {
+		if load.GetMovesSettled() {
 			plan.Command.Copied = owing(due)
 		}
 		return nil
 	}
 	isUnrecorded := stored.owesCopies && slices.ContainsFunc(due, stored.moves.IsUnrecorded)
 	var own []feedmoves.Renumbering
-	if len(lines) > 0 && (!load.GetRestrictionsCopied() || isUnrecorded || len(owing(due)) > 0) {
+	if len(lines) > 0 && (!load.GetRestrictionsCopied() || isUnrecorded || len(owing(due)) > 0 && !load.GetCopiedSinceRecorded()) {
 		plan.moves, own = stored.moves.Load, renumberingsOf(req, stored)
 	}
 	if len(own) > 0 {

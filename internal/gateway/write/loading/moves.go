@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -72,6 +74,26 @@ func newRequestMoves(req *picketv1.PutDocumentsRequest, stored records, told map
 	}
 	load := feedmoves.NewLoad(lines, described, moves)
 	return requestMoves{load, load.Givers(), named}
+}
+
+// confirmMoves follows the reading of the records, and sends a request back if one of its due moves has been loaded since it
+// read those. The new id would seem to have had a document of its own, and the copy, which no store checks, would close it.
+func (s Service) confirmMoves(ctx context.Context, req *picketv1.PutDocumentsRequest, planned requestMoves, read []*picketv1.Move) error {
+	isOld, isDue := map[string]bool{}, map[pair]bool{}
+	for _, doc := range declaring(req) {
+		for _, m := range planned.Due(doc.GetId()) {
+			isOld[m.From], isDue[pair{m.From, m.To}] = true, true
+		}
+	}
+	if len(isOld) == 0 {
+		return nil
+	}
+	now, err := versions.ReadMoves(s.getter(ctx), slices.Sorted(maps.Keys(isOld)))
+	isPendingOrOther := func(m *picketv1.Move) bool { return m.Pending || !isDue[pair{m.From, m.To}] }
+	if err == nil && len(slices.DeleteFunc(now, isPendingOrOther)) != len(slices.DeleteFunc(slices.Clone(read), isPendingOrOther)) {
+		return refusal.Unavailable(versions.Replan, "another request has loaded the same moves; send the request again")
+	}
+	return err
 }
 
 // endUnconverted is for a cluster whose upgrade isn't finalized, and whose records don't say yet that text has left them.

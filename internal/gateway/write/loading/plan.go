@@ -152,6 +152,9 @@ func (s Service) readFor(ctx context.Context, req *picketv1.PutDocumentsRequest)
 		return stored, err
 	}
 	stored.moves = newRequestMoves(req, stored, told, moves)
+	if err := s.confirmMoves(ctx, req, stored.moves, moves); err != nil {
+		return stored, err
+	}
 	stored.links, err = s.readLinks(ctx, req.GetLoad(), req.GetDocuments(), stored)
 	return stored, err
 }
