@@ -299,7 +299,7 @@ func TestAFileKeepsItsOldFoldersWallWhenTheNewFolderIsReleased(t *testing.T) {
 
 func TestWhatLeavesARevokedFolderIsWithheldUntilReleased(t *testing.T) {
 	c := newCluster(t)
-	c.write("", "folder:old viewer user:ben", "-folder:old viewer user:ben")
+	c.write("", "folder:new viewer user:ben", "folder:old viewer user:ben", "-folder:old viewer user:ben")
 	c.write(keys.FolderSource, "doc:old/a parent folder:old", "doc:new/a parent folder:new", "doc:new/b parent folder:new")
 	moved := &picketv1.CopyRestrictions{From: "doc:old/a", To: "doc:new/a", Placed: true, Vacated: true, Strict: true}
 	c.copy(moved)
@@ -527,7 +527,7 @@ func TestKeepConfirmsWhatAnEarlierQuestionPassedOn(t *testing.T) {
 func TestARevokedFolderThatEntersAnotherIsWithheld(t *testing.T) {
 	c := newCluster(t)
 	c.write(keys.FolderSource, "folder:hr/pay parent folder:hr", "folder:hr2/pay parent folder:hr2", "folder:all/pay parent folder:all")
-	c.write("", "folder:hr/pay viewer user:ana", "-folder:hr/pay viewer user:ana")
+	c.write("", "folder:all viewer user:ana", "folder:hr/pay viewer user:ana", "-folder:hr/pay viewer user:ana")
 	for _, move := range [][2]string{{"hr", "hr2"}, {"hr/pay", "hr2/pay"}, {"hr2/pay", "all/pay"}} {
 		c.copy(&picketv1.CopyRestrictions{From: "folder:" + move[0], To: "folder:" + move[1], Placed: true, Vacated: true, Strict: true})
 	}
