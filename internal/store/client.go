@@ -33,8 +33,8 @@ type Client struct {
 	beginRound func()
 	// writing counts the calls of Write that are under way.
 	writing atomic.Int32
-	// See slowWrites.
-	slowRestrictions, slowOthers atomic.Bool
+	// slowWrites says whether the last write of each urgency waited for longer than a replica keeps a poll for a request.
+	slowWrites [urgencies]atomic.Bool
 
 	mu sync.Mutex
 	// What polls have shown: the newest point, and who leads the newest term.

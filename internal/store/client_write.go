@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,15 +40,31 @@ var errCarrierSilent = refusal.Unavailable(refusal.Unreachable, "the replica tha
 // rejection is an error, and so is overload: nothing was done. After an
 // unavailable, the command may or may not take effect.
 func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
-	return c.write(ctx, command, false)
+	return c.write(ctx, command, ordinary)
 }
 
 // Restrict is Write for a command that takes access away. It goes before the others that wait for the log.
 func (c *Client) Restrict(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
-	return c.write(ctx, command, true)
+	return c.write(ctx, command, restricting)
 }
 
-func (c *Client) write(ctx context.Context, command *wire.Command, restricts bool) (*wire.Outcome, error) {
+// Refuse is Write for a command that its sender has no room for. Only the leader can tell whether nothing was done, so that
+// refuses it at once, or gives the answer of an earlier copy.
+func (c *Client) Refuse(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
+	return c.write(ctx, command, unwanted)
+}
+
+// An urgency is how a write waits for the log.
+type urgency int
+
+const (
+	ordinary urgency = iota
+	restricting
+	unwanted
+	urgencies
+)
+
+func (c *Client) write(ctx context.Context, command *wire.Command, u urgency) (*wire.Outcome, error) {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -68,15 +83,15 @@ func (c *Client) write(ctx context.Context, command *wire.Command, restricts boo
 	defer c.writing.Add(-1)
 	riders := &riding{Client: c}
 	defer riders.settled.Store(true)
-	replicas := c.pollAhead(riders, requestID, restricts)
+	replicas := c.pollAhead(riders, requestID, u)
 	way := &route{Client: c}
 	var outcome *wire.Outcome
 	var giveUp <-chan time.Time
 	for attempts := 0; ; {
 		if err = c.findLeader(ctx); err == nil && outcome == nil {
 			began := time.Now()
-			outcome, err = c.offer(ctx, way, encoded, restricts, replicas)
-			c.slowWrites(restricts).Store(time.Since(began) > replica.RequestLimit)
+			outcome, err = c.offer(ctx, way, encoded, u, replicas)
+			c.slowWrites[u].Store(time.Since(began) > replica.RequestLimit)
 			attempts++
 		}
 		if outcome != nil {
@@ -104,17 +119,9 @@ func (c *Client) write(ctx context.Context, command *wire.Command, restricts boo
 	}
 }
 
-// slowWrites says whether the last write of a kind waited for longer than a replica keeps a poll for a request.
-func (c *Client) slowWrites(restricts bool) *atomic.Bool {
-	if restricts {
-		return &c.slowRestrictions
-	}
-	return &c.slowOthers
-}
-
 // pollAhead spares an overloaded store the polls that would end before their write's turn came.
-func (c *Client) pollAhead(riders *riding, requestID string, restricts bool) *Ahead {
-	if c.slowWrites(restricts).Load() {
+func (c *Client) pollAhead(riders *riding, requestID string, u urgency) *Ahead {
+	if u == unwanted || c.slowWrites[u].Load() {
 		return pollAfter(riders)
 	}
 	return PollAhead(riders, requestID, pollTimeout)
@@ -168,14 +175,14 @@ func (c *Client) doubt(term uint64) {
 }
 
 // offer sends a command to the leader once, and waits for as long as it leads.
-func (c *Client) offer(ctx context.Context, way *route, command []byte, restricts bool, ahead *Ahead) (*wire.Outcome, error) {
+func (c *Client) offer(ctx context.Context, way *route, command []byte, u urgency, ahead *Ahead) (*wire.Outcome, error) {
 	date, err := c.date()
 	if err != nil {
 		return nil, err
 	}
 	leader, term, moved := c.knownLeader()
 	poll, witness := c.witness.Attest(&wire.PollRequest{})
-	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: date, Restricts: restricts}, way.carrier(leader)
+	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: date, Restricts: u == restricting, Unwanted: u == unwanted}, way.carrier(leader)
 	if carrier != leader {
 		req.RelayTo = uint32(leader + 1)
 	}

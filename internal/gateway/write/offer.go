@@ -61,7 +61,9 @@ func (w *write) offerInTurn(ctx context.Context) (*wire.Outcome, error) {
 		return w.Stores[w.store].Restrict(ctx, w.command)
 	}
 	done, err := w.Lanes.OpenGrant(ctx)
-	if err != nil {
+	if err != nil && w.command.Fingerprint != nil { // its caller gave the request id, so it may be a repeat
+		return w.Stores[w.store].Refuse(ctx, w.command)
+	} else if err != nil {
 		return nil, err
 	}
 	defer done()

@@ -420,7 +420,9 @@ type WriteRequest struct {
 	// since 1970. It dates the entry, and raises no floor.
 	Date int64 `protobuf:"varint,4,opt,name=date,proto3" json:"date,omitempty"`
 	// The command takes access away, so it goes before others that wait for the log. Release 0.4.0 ignores this.
-	Restricts     bool `protobuf:"varint,5,opt,name=restricts,proto3" json:"restricts,omitempty"`
+	Restricts bool `protobuf:"varint,5,opt,name=restricts,proto3" json:"restricts,omitempty"`
+	// The sender has no room for the write, and asks only what became of its earlier copies. Release 0.4.0 takes it as any other.
+	Unwanted      bool `protobuf:"varint,6,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *WriteRequest) GetDate() int64 {
 func (x *WriteRequest) GetRestricts() bool {
 	if x != nil {
 		return x.Restricts
+	}
+	return false
+}
+
+func (x *WriteRequest) GetUnwanted() bool {
+	if x != nil {
+		return x.Unwanted
 	}
 	return false
 }
@@ -1775,13 +1784,14 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06signer\x18< \x01(\x06R\x06signer\"\xa3\x01\n" +
+	"\x06signer\x18< \x01(\x06R\x06signer\"\xbf\x01\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12,\n" +
 	"\x04poll\x18\x02 \x01(\v2\x18.picket.wire.PollRequestR\x04poll\x12\x19\n" +
 	"\brelay_to\x18\x03 \x01(\rR\arelayTo\x12\x12\n" +
 	"\x04date\x18\x04 \x01(\x03R\x04date\x12\x1c\n" +
-	"\trestricts\x18\x05 \x01(\bR\trestricts\"t\n" +
+	"\trestricts\x18\x05 \x01(\bR\trestricts\x12\x1a\n" +
+	"\bunwanted\x18\x06 \x01(\bR\bunwanted\"t\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.picket.wire.OutcomeR\aoutcome\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.picket.wire.PollResponseR\aapplied\"r\n" +
