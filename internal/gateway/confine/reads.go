@@ -93,7 +93,7 @@ func (s scope) narrow(answer any) {
 	case *picketv1.RetractDocumentsResponse:
 		told.OtherDocuments = s.ownIDs(told.OtherDocuments)
 	case *picketv1.WritePermissionsResponse:
-		told.Held = keep(told.Held, s.hasHeld)
+		told.Held, told.UnknownNames = keep(told.Held, s.hasHeld), keep(told.UnknownNames, s.has)
 	case *picketv1.ListPermissionsResponse:
 		s.narrowPermissions(told)
 	case *picketv1.ListChangesResponse:
