@@ -26,3 +26,10 @@ whatever their documents, since nothing says whose text an uncommitted blob has,
 ## Cost
 
 A put takes a mutex twice, and hashes its ids once more. A receipt that meets a put under way begins its sweep at the next question. Shredding no longer reads the file first.
+
+Putting 20,000 documents twice over on three replicas, beside revocations, and then purging one, in two runs of each on four shared cores:
+
+| | load, s | index nodes' CPU, s | purge, s | a revocation's p99, ms |
+| --- | --: | --: | --: | --: |
+| 0.4.0 | 4.2, 3.5 | 10.2, 8.9 | 13.2, 15.2 | 22, 18 |
+| with debts, and the refusal of late content | 4.1, 3.5 | 10.1, 8.8 | 13.2, 15.1 | 20, 18 |
