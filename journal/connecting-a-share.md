@@ -1,5 +1,7 @@
 # Connecting a share
 
+The copy is now only a cache, and gates follow no file: see [the server says which file is which](the-server-says-which-file-is-which.md).
+
 With a script that exported a share's access lists and then imported its files, a private folder that appeared between the two steps was served. `picket connect` has to be held to
 its source instead (promise 12), by the writes that exist. [Naming a source's principals](naming-a-sources-principals.md) has the rows. This entry has the rest.
 

@@ -198,19 +198,43 @@ func TestOnlyAConnectorPostponesItsLease(t *testing.T) {
 }
 
 // The share finds the gate there, and so doesn't put it up when the file's own rules come to need it.
+// From wire.MendsProtocol a question brings none, so the share does.
 func TestASuspectedMovesGateOutlastsItsQuestion(t *testing.T) {
 	nobody := connect.Own("files", "any:nobody")
-	for _, isProvisional := range []bool{false, true} {
-		s := newSite(t).addShare()
-		s.write(connect.RuleSource, rule("doc:files/old", "requires", nobody))
-		copied := &picketv1.CopyRestrictions{From: "doc:files/old", To: "doc:files/a", Guessed: true, Provisional: isProvisional}
-		s.write("files", &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: copied}})
-		require.NoError(t, s.store.Answer(&wire.Answer{
-			Release: true, Hops: []*wire.Hop{{Giver: copied.From, Taker: copied.To}}, Objects: []string{copied.To},
-			Guesses: [][]byte{keys.FactKey(copied.To, keys.Requires, nobody)},
-		}))
-		require.Empty(t, s.readers(), isProvisional)
+	for _, isEarlier := range []bool{false, true} {
+		for _, isProvisional := range []bool{false, true} {
+			s := newSite(t)
+			if isEarlier {
+				s.store.Protocol = wire.MendsProtocol - 1
+			}
+			s.addShare().write(connect.RuleSource, rule("doc:files/old", "requires", nobody))
+			copied := &picketv1.CopyRestrictions{From: "doc:files/old", To: "doc:files/a", Guessed: true, Provisional: isProvisional}
+			s.write("files", &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: copied}})
+			if isProvisional && !isEarlier {
+				require.Equal(t, []string{"ana"}, s.readers())
+				s.write(connect.RuleSource, rule("doc:files/a", "requires", nobody))
+			}
+			require.NoError(t, s.store.Answer(&wire.Answer{
+				Release: true, Hops: []*wire.Hop{{Giver: copied.From, Taker: copied.To}}, Objects: []string{copied.To},
+				Guesses: [][]byte{keys.FactKey(copied.To, keys.Requires, nobody)},
+			}))
+			require.Empty(t, s.readers(), "earlier: %v, provisional: %v", isEarlier, isProvisional)
+		}
 	}
+}
+
+// A question has brought one share's gate to another's file during an upgrade. A person then says that the two files are one.
+func TestAnotherSharesGateEndsWithItsQuestion(t *testing.T) {
+	s := newSite(t)
+	now := s.store.Protocol
+	s.store.Protocol = wire.MendsProtocol - 1
+	s.addShare().write(connect.RuleSource, rule("doc:other/old", "requires", connect.Own("other", "any:nobody")))
+	copied := &picketv1.CopyRestrictions{From: "doc:other/old", To: "doc:files/a", Guessed: true, Provisional: true}
+	s.write("files", &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: copied}})
+	require.Empty(t, s.readers())
+	s.store.Protocol = now
+	require.NoError(t, s.store.Answer(&wire.Answer{Hops: []*wire.Hop{{Giver: copied.From, Taker: copied.To}}, Objects: []string{copied.To}}))
+	require.Equal(t, []string{"ana"}, s.readers())
 }
 
 // A feed of the share's name moves the file to a folder within the share, which a person then takes out.
