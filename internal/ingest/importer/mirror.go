@@ -31,6 +31,7 @@ type moves struct {
 	lateCuts []*picketv1.Transfer
 	// successors is the files that stand where one has moved away from. They are put last: until
 	// the moved file is stored, only the old record says where it went and what was retracted from it.
+	// It also has the plan's PutLast.
 	successors map[string]bool
 	// stranded is the moved files that can't be put, because their walls can't be copied. unmovable says so.
 	stranded  map[string]bool
@@ -84,6 +85,9 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		return err
 	}
 	l.plannedMoves, l.successors, l.closed = plan, map[string]bool{}, map[tree.Move]bool{}
+	for _, id := range plan.PutLast {
+		l.successors[id] = true
+	}
 	moved := map[string]bool{}
 	for _, file := range plan.Withdrawals {
 		moved[file.GetDocumentId()] = true

@@ -310,6 +310,15 @@ func TestAQuotationIsHeldBackBeforeAnUpgradeIsFinalized(t *testing.T) {
 	s.load("share")
 	require.NotContains(t, s.shown("share/2.eml"), "arson")
 	require.NotEmpty(t, s.giversOf("doc:share/2.eml"))
+
+	const subject = "Mr Dunwoody has been diagnosed with schizophrenia"
+	s.mail("share/3.eml", subject, "", "See the file.")
+	s.load("share")
+	s.retractWithout("share/3.eml", s.live()["share/3.eml"].GetContent().GetChunks(), subject)
+	s.mail("share/0.eml", "RE: "+subject, "", "Noted.")
+	s.load("share")
+	require.Contains(t, s.shown("share/0.eml"), "Noted.")
+	require.NotContains(t, s.shown("share/0.eml"), "schizophrenia")
 }
 
 // The shard is down when a sentence is retracted, so it has no marks. No reply is loaded until it can be compared.

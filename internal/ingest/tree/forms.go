@@ -61,6 +61,14 @@ func (m *matcher) goesByForms(from, to string) bool {
 
 func areMessages(a, b string) bool { return source.IsMessage(a) && source.IsMessage(b) }
 
+// areLosersMessages spares each new message a pass over thousands that are deleted at once.
+func (w *whereabouts) areLosersMessages() bool {
+	if w.onlyMessagesLose == nil {
+		w.onlyMessagesLose = new(!slices.ContainsFunc(w.losers, func(id string) bool { return !source.IsMessage(id) }))
+	}
+	return *w.onlyMessagesLose
+}
+
 // suspectsBy returns those of a trace's missing holders that may pass something to a new file for having it.
 func (m *matcher) suspectsBy(t traceset.Trace, missing []string, to string) []string {
 	if !m.isForm(t, to) {

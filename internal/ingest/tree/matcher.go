@@ -46,6 +46,8 @@ type matcher struct {
 	vanishedElsewhere map[string]bool
 
 	quotations []quotation
+	// putLast is the plan's.
+	putLast []string
 
 	// These are filled in as they are needed.
 	released  map[string][]string

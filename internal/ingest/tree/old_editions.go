@@ -18,6 +18,9 @@ import (
 // findOldEditions is the last part of rule 2.
 func (m *matcher) findOldEditions() {
 	renamed := m.renamedByText()
+	for _, w := range m.whereabouts {
+		w.active = nil // the links that have been made since count
+	}
 	for _, to := range m.arrivals {
 		if m.isPlainRename(to) {
 			continue

@@ -47,6 +47,8 @@ type Plan struct {
 	Waiting []string
 	// Expiring is the files that get an earlier expiry with some text, other than by a rename.
 	Expiring []string
+	// PutLast is the files that need the marks of a subject, which their givers get only with their own puts.
+	PutLast []string
 	// TooSlow is the files that would take too long to compare with all retracted text.
 	TooSlow []string
 	// Forgetful is the files that have lost so much text that the store forgets the earliest.

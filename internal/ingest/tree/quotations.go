@@ -35,6 +35,9 @@ func (m *matcher) findQuotations() {
 				m.quotations = append(m.quotations, q)
 			} else if slices.ContainsFunc(q.matches, m.isOnlyRetracted) { // so it is a copy, and may take all that one does
 				m.suspect(q.From, id, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, tracesOfMatches(q.matches)...)
+				if slices.ContainsFunc(q.matches, func(match fingerprint.Match) bool { return !m.retracted.Of[q.From].Has(match) }) {
+					m.putLast = append(m.putLast, id)
+				}
 			}
 		}
 	}
@@ -139,7 +142,7 @@ func tracesOfMatches(matches []fingerprint.Match) (all traceset.Set) {
 
 // askOfQuotations fills in the plan's quotations, and reads the marks that Complete needs.
 func (m *matcher) askOfQuotations(plan *Plan) {
-	plan.quotations = map[string][]*picketv1.Quotation{}
+	plan.quotations, plan.PutLast = map[string][]*picketv1.Quotation{}, m.putLast
 	for _, id := range m.arrivals {
 		if c, isCompared := m.retracted.compared[id]; isCompared && !c.complete {
 			plan.TooSlow = append(plan.TooSlow, id)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -163,7 +164,9 @@ func (m *matcher) followTrace(t traceset.Trace, to string, siblings []string) {
 	if isSole || !isOpen && (w.isLost() || m.anyMayRestrict(w.keepers, to)) {
 		m.checkOutside(t)
 	}
-	m.linkLosers(w.losers, t, to) // open or not: the file that served it may be the one that loses it
+	if !source.IsMessage(to) || !m.isForm(t, to) || !w.areLosersMessages() {
+		m.linkLosers(w.losers, t, to) // open or not: the file that served it may be the one that loses it
+	}
 	for _, h := range m.activeHolders(t) {
 		isPutAside := m.isRenamed(h.ID) && m.hasText(h.ID) && !m.has(h.ID).Has(t) // and its id rewritten
 		if isPutAside && slices.Contains(w.keepers, h.ID) {

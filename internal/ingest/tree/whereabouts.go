@@ -23,6 +23,8 @@ type whereabouts struct {
 	// lasting and active are what lastingServers and activeHolders have found.
 	lasting *int
 	active  *[]Holder
+	// onlyMessagesLose is what areLosersMessages has found.
+	onlyMessagesLose *bool
 	// source is what soleSource has found.
 	source *string
 	// isForm is what the method of that name has found for the file lastAsked.
@@ -160,14 +162,16 @@ func (m *matcher) presentPlaces(w *whereabouts) (ids []string) {
 	return slices.DeleteFunc(besides("", ids), func(id string) bool { return others[id] || m.stored[id] == nil || m.wasRenamed(id) })
 }
 
-// activeHolders returns those of a trace's holders that text has ever left or been copied from, or whose files move now. Each new
-// file goes through them, and a footer may have a hundred thousand others.
+// activeHolders returns those of a trace's holders that it has gone or been copied from to a known file, or whose files are
+// moved or changed. Each new file goes through them, and a footer may have a hundred thousand others.
 func (m *matcher) activeHolders(t traceset.Trace) []Holder {
 	w := m.whereabouts[t]
 	if w.active == nil {
 		w.active = new(slices.DeleteFunc(slices.Clone(w.holders), func(h Holder) bool {
 			doc := m.stored[h.ID]
-			return len(doc.GetTransfers()) == 0 && !m.gone[h.ID] && m.movedTo[h.ID] == "" && !isVacant(doc) && (!m.hasText(h.ID) || m.isUnchanged(h.ID))
+			hasTakers := len(m.transfersOf(h.ID, t)) > 0 || slices.ContainsFunc(m.linksFrom[h.ID], func(l *link) bool { return l.is(left) })
+			isArrival := m.hasText(h.ID) && (isVacant(doc) || !m.isUnchanged(h.ID))
+			return !hasTakers && !isArrival && doc.GetMovedTo() == "" && m.movedTo[h.ID] == ""
 		}))
 	}
 	return *w.active
@@ -180,7 +184,7 @@ func (m *matcher) checkOutside(t traceset.Trace) {
 	if w.isChecked {
 		return
 	}
-	w.isChecked = true
+	w.isChecked, w.onlyMessagesLose = true, nil
 	isCommon := m.isCommonInShares(t)
 	w.keepers = slices.DeleteFunc(w.keepers, func(id string) bool {
 		if m.isCovered(id) || m.isRenamed(id) || isCommon && m.isConnected(id) {
