@@ -24,7 +24,7 @@ have been mended by one more way of cutting sentences, until the next mail progr
   footers, in one question that somebody then releases whole. Two copies are not a form, nor is anything in a reply to the retracted message, so a thread's secret stays held back however many earlier replies have it.
   Nor is a form spared while its file is missing: the twin found that promise 9 asks for that.
 - **That 40 letters are never chance.** Retracted text is also marked in guessed parts, such as what follows a double space. "Without the prior written consent of the other party" held back a
-  sentence in 55 of 161 contracts. A guessed part now counts only where it stands alone, or has 80 letters.
+  sentence in 55 of 161 contracts. A guessed part now counts only where it stands alone, reads as a sentence, or has 80 letters.
 - **That the footnotes' search would scale.** Marks open with a hash of 24 bits, so among millions of them one place in seven opens as some mark does, and each is tried without every choice of its small numbers.
   The index starts only at words, and tries that only among five numbers or fewer. This is from reading, and wasn't measured.
 
@@ -34,12 +34,26 @@ Two thirds of each public set were imported, a tenth of the whole was retracted,
 
 | set | new files | release 0.4.0 | with all guessed parts | now |
 | --- | --: | --: | --: | --: |
-| Contracts' clauses (CUAD) | 161 | 5, 16 | 55, 74 | 9, 20 |
-| Abstracts (Cranfield) | 466 | 2, 2 | 4, 4 | 3, 3 |
+| Contracts' clauses (CUAD) | 161 | 5, 16 | 55, 74 | 10, 22 |
+| Abstracts (Cranfield) | 466 | 2, 2 | 4, 4 | 4, 4 |
 | GitHub's policies | 20 | 1, 10 | 2, 11 | 2, 11 |
 
-Each of the six further passages is a whole retracted sentence or clause, word for word. With 20 of 40 messages retracted, new ones with the same footer lose nothing.
+Each further passage repeats 40 letters or more of the retracted text, word for word. Those that end a contract's sentence with "accordance with the provisions of this Agreement" are chance. With 20 of 40 messages retracted, new ones with the same footer lose nothing.
 If the retracted ones are deleted too, or fewer than three others serve the footer, new ones lose the footer alone, under one question, until it is declared stock.
+
+## Cost
+
+100,000 messages of ten sentences and one footer, of which 10,000 are retracted. The importer and a cluster of one node a role shared three cores with other work. Each figure is one run.
+
+| import | release 0.4.0 | now |
+| --- | --: | --: |
+| nothing new | 11 s | 13 s |
+| 100 new | 17 s | 16 s |
+| 1,000 new | 99 s | 17 s |
+| 10,000 new | not run | 28 s |
+
+The release's time went into passes over all holders of the footer, for each new file. Those now cover only the holders that gave it to another, or whose files have changed.
+Marks are fetched anew by each import that has new text, and aren't cached. A file that holds a passage back is read and sent every night, as any with retracted text is.
 
 ## What stays outside
 
