@@ -84,10 +84,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	if plan, err = l.askAbout(ctx, plan, circumstances); err != nil {
 		return err
 	}
-	l.plannedMoves, l.successors, l.closed = plan, map[string]bool{}, map[tree.Move]bool{}
-	for _, id := range plan.PutLast {
-		l.successors[id] = true
-	}
+	l.plannedMoves, l.successors, l.closed = plan, setOf(plan.PutLast), map[tree.Move]bool{}
 	moved := map[string]bool{}
 	for _, file := range plan.Withdrawals {
 		moved[file.GetDocumentId()] = true
