@@ -30,6 +30,32 @@ The new fields only time and order writes, and release 0.4.0 ignores them, so th
 
 Followers report of their own accord only while the leader asks, which it does when it has no room. A healthy store sends no more messages than before.
 
+## Figures
+
+On six cores of a busy machine: five replicas, two killed, and a follower that shares a core with 15 busy loops. Four gateways; 1,024 callers at most, half of whose writes are removals. The same key revokes five times a second.
+*Alone* is what 64 patient callers got from that replica, before and after the run. It varies with compactions and with the machine's other work.
+
+| offered, and callers' patience | acknowledged a second | applied | alone | a revocation's p99 |
+| --- | --: | --: | --: | --: |
+| 0.4.0: 120%, 1 s | 144 | 982 entries, mostly repeats | 309; 484 | 8.4 s, and growing |
+| 120%, 1 s | 474 | 476 | 574; 551 | 0.96 s |
+| 120%, 1 s | 452 | 461 | 738; 636 | 0.89 s |
+| 106%, 2.5 s | 412 | 418 | 557; 424 | 0.65 s |
+| 200% in writes of 1,000 grants, 2.5 s | 7 | 12, with the revocations | 8; 7 | 0.27 s |
+
+So nearly all that the replica applies is acknowledged, but that is 61 to 97% of what it does alone. In a profile of an earlier run, which had 63%, it spent 72% of its time applying, and much of the rest on polls.
+Since then a write that waits asks who leads a fifth as often, and sends no polls ahead. What each of those gained was lost in the noise.
+
+Earlier runs of a flood of removals, of retractions, of requests of 500 removals, and with the leader slow had p99s of 0.7, 1.2, 1.5 and 1.5 s.
+Bulk writes whose callers repeated after 1 s gave 5.7 and 6.3 s. The driver was stalling on its own encoding then, and that case wasn't run again.
+
+**Cost.** A healthy store's loads, lone writes and bursts took what they did in 0.4.0, within noise. With the other store down, a burst of 800 takes 1.1 s where it took 0.4, since the window grows only with each batch of unstamped writes.
+
+**Applying.** One replica on one core, with 1.2M relationships and single changes, took 1,940 to 2,750 writes a second, and 0.4.0 took 1,330 to 2,150. No command's evaluation was changed, and the runs overlap, so the gain is not proved. The profile is flat:
+the state machine has 46%, of which reading single keys is 18, and compactions, the network and the collector have 6 to 9% each. A full-size store was not measured.
+
 ## What it doesn't mend
 
 A replica that fell far behind while the others made the majority must still catch up when they die. Writes are refused as overload meanwhile. Pacing by every live replica would prevent that, but one slow machine would then slow the store.
+
+The regulator of searches still steers puts, which do compete with searches for the index.
