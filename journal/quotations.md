@@ -43,14 +43,16 @@ If the retracted ones are deleted too, or fewer than three others serve the foot
 
 ## Cost
 
-100,000 messages of ten sentences and one footer, of which 10,000 are retracted. The importer and a cluster of one node a role shared three cores with other work. Each figure is one run.
+100,000 messages of ten sentences and one footer, of which 10,000 are retracted. The importer and a cluster of one node a role shared three cores with other work. Each figure is one run, and the release's importer used the same cluster.
 
 | import | release 0.4.0 | now |
 | --- | --: | --: |
-| nothing new | 11 s | 13 s |
-| 100 new | 17 s | 16 s |
-| 1,000 new | 99 s | 17 s |
-| 10,000 new | not run | 28 s |
+| nothing new | 11 s | 13 to 17 s, in several runs |
+| 100 new | 17 s | 14 s |
+| 1,000 new | 99 s | 14 s |
+| 10,000 new | not run | 27 s |
+| 1,000 new, as the 10,000 are deleted | not run | 14 s |
+| 1,000 more, a night later | not run | 18 s |
 
 The release's time went into passes over all holders of the footer, for each new file. Those now cover only the holders that gave it to another, or whose files have changed.
 Marks are fetched anew by each import that has new text, and aren't cached. A file that holds a passage back is read and sent every night, as any with retracted text is.
