@@ -24,7 +24,17 @@ Only the last was built.
 A renamed folder's files are read again, and so is each file whose rules change, which is all of them if the share's own do. An edited file is served to nobody until the pass has ended.
 Without `--windows`, hidden folders are walked too.
 
-BENCH
+`BenchmarkALargeShare`, with 100,000 files in 5,000 folders, once each, on four cores of a very busy machine:
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| the first pass | 138 s | 130 s |
+| an unchanged pass, which reads no file | 11 to 15 s | 13 to 17 s |
+| a pass after one edit | 25 s | 42 s |
+| a pass after a folder of 2,000 files is renamed | 29 s | 53 s |
+| from a deny to its effect, six times | 6 to 13 s | 3 to 12 s |
+
+The slower passes weren't profiled. Each walk now ends with a look at the cluster, and a pass waits for a walk that is under way where it used to cancel it.
 
 ## Still open
 
