@@ -188,4 +188,5 @@ func takeFile(doc, file *picketv1.Document, path string) {
 		}
 	}
 	doc.Title, doc.Metadata, doc.Chunks = cmp.Or(doc.Title, file.Title, strings.TrimSuffix(name, filepath.Ext(name))), values, file.Chunks
+	doc.EarlierReading = file.EarlierReading
 }

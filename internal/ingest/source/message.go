@@ -145,6 +145,9 @@ func (r *Reader) readAttachment(a extract.Attachment, u *unpacking) (content Con
 		return r.contentOfMessage(a.Message, u)
 	}
 	content, err = r.parse(a.Name, a.Data, u)
+	if r.Converters[extensionOf(a.Name)] != nil {
+		u.takeWording(content.Document)
+	}
 	u.text += content.Document.SizeVT()
 	return content, err
 }

@@ -26,6 +26,19 @@ func (r *Reader) parseFile(name string, data []byte) (Content, error) {
 	return content, nil
 }
 
+// takeWording makes a converted attachment, which has been read by itself, a part of its message's reading.
+func (u *unpacking) takeWording(doc *picketv1.Document) {
+	if doc.GetEarlierReading() == nil {
+		return
+	}
+	if u.reading.Differs = true; u.reading.AsBefore {
+		doc.Chunks = nil
+		for _, passage := range doc.GetEarlierReading().GetPassages() {
+			doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: passage.GetText()})
+		}
+	}
+}
+
 // A line is one of a chunk's.
 type line struct {
 	text  string
