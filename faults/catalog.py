@@ -16,13 +16,15 @@ NOTES = tomllib.loads((HERE / "notes.toml").read_text())
 # LIMITS is the folder of the cases that no system can mend.
 LIMITS = "limits"
 FEATURES = {
-    "sources": "Imports, feeds and permissions",
+    "connect": "Shares and directories",
+    "feeds": "Feeds, permissions and the audit",
+    "files": "Imported files",
+    "recovery": "Backups, archives and recovery",
     "writes": "Writes",
     "search": "Search",
-    "keys": "Keys and certificates",
-    "cluster": "Stores and repair",
-    "catch-up": "Backups and archives",
-    "fence": "Fencing a replaced cluster",
+    "clients": "Clients, keys and the console",
+    "disks": "Disks and nodes",
+    "stalls": "Stalls at the limits",
 }
 # The worst comes first. A script that notes.toml doesn't rate counts as the worst.
 HARMS = {"leak": "Leak or loss", "wrong": "Wrong answer", "other": "Delay, refusal or inconvenience"}
@@ -35,46 +37,45 @@ ASIDES = [rf"^({PROMISE}(, )?)+[.:] ", rf" \(({PROMISE}(, )?)+\)", r" (With )?(C
 
 @dataclass
 class Issue:
-    script: Path
+    name: str
+    folder: str
+    harm: str
+    # heading is the title, as a link if there is a script.
+    heading: str
+    text: str
 
     @property
     def is_limit(self) -> bool:
-        return self.script.parent.name == LIMITS
-
-    @property
-    def harm(self) -> str:
-        return next((harm for harm in HARMS if self.script.stem in NOTES.get(harm, [])), "leak")
-
-    @property
-    def title(self) -> str:
-        return self.script.stem.replace("-", " ").capitalize()
-
-    @property
-    def link(self) -> str:
-        return f"[{self.title}]({self.script.relative_to(ROOT)})"
-
-    @property
-    def text(self) -> str:
-        description = ast.get_docstring(ast.parse(self.script.read_text())) or sys.exit(f"{self.script}: no docstring")
-        text = " ".join(description.split("\n\n")[0].split())
-        for aside in ASIDES:
-            text = re.sub(aside, "", text)
-        return text
+        return self.folder == LIMITS
 
     def entry(self) -> str:
         harm = "" if self.is_limit else f" *{HARMS[self.harm]}.*"
-        workaround = NOTES["workarounds"].get(self.script.stem, "None is known.")
-        return f"- **{self.link}.**{harm} {self.text}\n  *Workaround:* {workaround}\n"
+        workaround = NOTES["workarounds"].get(self.name)
+        return f"- **{self.heading}.**{harm} {self.text}\n" + (f"  *Workaround:* {workaround}\n" if workaround else "")
+
+
+def shown_by(script: Path) -> Issue:
+    description = ast.get_docstring(ast.parse(script.read_text())) or sys.exit(f"{script}: no docstring")
+    text = " ".join(description.split("\n\n")[0].split())
+    for aside in ASIDES:
+        text = re.sub(aside, "", text)
+    harm = next((harm for harm in HARMS if script.stem in NOTES.get(harm, [])), "leak")
+    link = f"[{script.stem.replace('-', ' ').capitalize()}]({script.relative_to(ROOT)})"
+    return Issue(script.stem, script.parent.name, harm, link, re.sub(r"([<*])", r"\\\1", text))
+
+
+def unscripted(note: dict[str, str]) -> Issue:
+    return Issue(note["title"], note["folder"], note["harm"], note["title"], note["text"] + " No script shows it yet.")
 
 
 def page(bugs: list[Issue], limits: list[Issue]) -> str:
     parts = [
         "# Known issues\n",
         "<!-- make records writes this file from the scripts in faults/. -->\n",
-        f"{count(bugs)} Each entry links to [a script](faults/README.md) that shows it on a real cluster.\n",
+        f"{count(bugs)} A title links to [a script](faults/README.md) that shows its bug on a real cluster.\n",
     ]
-    for folder in dict.fromkeys([*FEATURES, *(bug.script.parent.name for bug in bugs)]):
-        if entries := [bug.entry() for bug in bugs if bug.script.parent.name == folder]:
+    for folder in dict.fromkeys([*FEATURES, *(bug.folder for bug in bugs)]):
+        if entries := [bug.entry() for bug in bugs if bug.folder == folder]:
             parts += [f"## {FEATURES.get(folder, folder.capitalize())}\n", "".join(entries)]
     if limits:
         parts += [
@@ -94,14 +95,14 @@ def count(bugs: list[Issue]) -> str:
 
 
 def summary(bugs: list[Issue], limits: list[Issue]) -> str:
-    worst = f" [The worst]({bugs[0].script.relative_to(ROOT)}): {bugs[0].text}" if bugs else ""
+    worst = f" The worst is {bugs[0].heading}: {bugs[0].text}" if bugs else ""
     beyond = f", and the {len(limits)} cases that no system can mend" if limits else ""
-    return f"{count(bugs)}{worst} [KNOWN_ISSUES.md](KNOWN_ISSUES.md) has the list, with workarounds{beyond}."
+    return f"{count(bugs)}{worst} [KNOWN_ISSUES.md](KNOWN_ISSUES.md) has the list{beyond}."
 
 
 def severity(bug: Issue) -> tuple[int, int]:
     rated: list[str] = NOTES.get(bug.harm, [])
-    return list(HARMS).index(bug.harm), rated.index(bug.script.stem) if bug.script.stem in rated else -1
+    return list(HARMS).index(bug.harm), rated.index(bug.name) if bug.name in rated else -1
 
 
 def without_stale_notes(names: set[str]) -> str:
@@ -113,7 +114,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--check", action="store_true", help="write nothing, and fail if either is out of date")
     args = parser.parse_args()
-    issues = [Issue(script) for script in sorted(HERE.glob("*/*.py"))]
+    issues = [*map(shown_by, sorted(HERE.glob("*/*.py"))), *map(unscripted, NOTES["unscripted"])]
     bugs = sorted((issue for issue in issues if not issue.is_limit), key=severity)
     limits = [issue for issue in issues if issue.is_limit]
     before, rest = (ROOT / "README.md").read_text().split(BEGIN)
@@ -126,7 +127,7 @@ def main() -> int:
         for name in stale:
             print(f"FAIL: {name} is out of date: run make records")
         return int(bool(stale))
-    wanted[HERE / "notes.toml"] = without_stale_notes({issue.script.stem for issue in issues})
+    wanted[HERE / "notes.toml"] = without_stale_notes({issue.name for issue in issues})
     for path, text in wanted.items():
         path.write_text(text)
     return 0

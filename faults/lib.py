@@ -62,6 +62,13 @@ def finish(fault: object, text: str) -> NoReturn:
     sys.exit(1 if fault else 0)
 
 
+def within_limits(answer: Json) -> None:
+    """Ends the script if its trigger was refused as malformed or too large, which is a mend too."""
+    if answer.get("code") in ("invalid_argument", "failed_precondition"):
+        finish(False, "refused: " + answer["message"])
+    assert "code" not in answer, answer
+
+
 def write(name: str, text: str) -> str:
     path = os.path.join(ROOT, name)
     os.makedirs(os.path.dirname(path), exist_ok=True)
@@ -92,7 +99,12 @@ class Result:
 
     returncode: int
     stdout: str
+    stderr: str
     text: str
+
+    def check_returncode(self) -> None:
+        if self.returncode:
+            raise RuntimeError(self.text)
 
 
 class Cluster:
@@ -148,7 +160,7 @@ class Cluster:
 
     def cli(self, *args: str, check: bool = True, timeout: float = 180) -> Result:
         done = subprocess.run([PICKET, *args, "--dir", self.dir], capture_output=True, text=True, timeout=timeout)
-        result = Result(done.returncode, done.stdout, (done.stdout + done.stderr).strip())
+        result = Result(done.returncode, done.stdout, done.stderr, (done.stdout + done.stderr).strip())
         if check and result.returncode:
             raise RuntimeError(f"picket {args}: {result.text}")
         return result

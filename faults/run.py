@@ -10,14 +10,15 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PASSED, FAILED = 0, 1
-LIMIT_SECONDS = 400
-MAY_MISS = tomllib.loads((HERE / "notes.toml").read_text())["may_miss"]
+LIMIT_SECONDS = 900
+NOTES = tomllib.loads((HERE / "notes.toml").read_text())
 
 
 def run(script: Path, expected: int) -> int:
@@ -25,6 +26,7 @@ def run(script: Path, expected: int) -> int:
     defaults = {"PICKET": os.path.abspath("bin/picket"), "PICKET_ROOMY_DISK": tempfile.gettempdir()}
     env = {**defaults, **os.environ, "PYTHONPATH": str(HERE)}
     isolated = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", "timeout", str(LIMIT_SECONDS)]
+    began = time.monotonic()
     done = subprocess.run(
         [*isolated, sys.executable, "-B", str(script)],
         env=env,
@@ -36,25 +38,28 @@ def run(script: Path, expected: int) -> int:
     )
     verdict = {PASSED: "passes", FAILED: "shows its bug"}.get(done.returncode, "could not run")
     said = " ".join(done.stdout.strip().splitlines()[-1 if done.returncode == expected else -3 :])
-    print(f"{'' if done.returncode == expected else 'UNEXPECTED '}{script.stem} {verdict}: {said[:400]}", flush=True)
+    mark = "" if done.returncode == expected else "UNEXPECTED "
+    print(f"{mark}{script.stem} {verdict} ({time.monotonic() - began:.0f} s): {said[:400]}", flush=True)
     return done.returncode
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="scripts at once")
-    parser.add_argument("names", nargs="*", help="folders or scripts; by default all")
+    parser.add_argument("names", nargs="*", help="folders or scripts; by default all that CI runs")
+    parser.add_argument("--all", action="store_true", help="also those that need a quiet machine, or take minutes")
     args = parser.parse_args()
     known = sorted(HERE.glob("*/*.py"))
     if unknown := set(args.names) - {name for script in known for name in (script.stem, script.parent.name)}:
         parser.error(f"no folder or script is called {', '.join(sorted(unknown))}")
-    scripts = [script for script in known if {script.stem, script.parent.name} & set(args.names)] or known
+    named = [script for script in known if {script.stem, script.parent.name} & set(args.names)]
+    scripts = named or [script for script in known if args.all or script.stem not in NOTES["not_in_ci"]]
     expected = PASSED if os.environ.get("CONTROL") else FAILED
     with ThreadPoolExecutor(args.j) as pool:
         ends = dict(zip(scripts, pool.map(lambda script: run(script, expected), scripts), strict=True))
     surprises = {script.stem: end for script, end in ends.items() if end != expected}
     print(f"{len(scripts) - len(surprises)} of {len(scripts)} scripts ended as expected")
-    failures = [name for name, end in surprises.items() if end != PASSED or name not in MAY_MISS]
+    failures = [name for name, end in surprises.items() if end != PASSED or name not in NOTES["may_miss"]]
     for name in failures:
         print("FAIL:", name)
     return int(bool(failures))

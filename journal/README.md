@@ -92,6 +92,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Permissions
 
+- [A cluster on hold takes every restriction](a-held-cluster-takes-every-restriction.md)
 - [A revoked member is still denied](a-revoked-member-is-still-denied.md)
 - [A revoked row stays out for 30 days after it has gone](a-revoked-row-waits-thirty-days.md)
 - [An export has its pins whole](an-export-has-its-pins-whole.md)
@@ -104,6 +105,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Judging logins across a trust](judging-logins-across-a-trust.md)
 - [Leaving a group that has many walls](leaving-a-walled-group.md)
 - [Limits on grants: until, inherit false and requires](limits-on-grants.md)
+- [One way for a source to agree to a revocation](one-way-to-agree.md)
 - [A folder's revocations, and text that leaves it](revocations-of-folders.md)
 - [Revocations travel with replies](revocations-with-replies.md)
 - [SCIM: names, renames, and where the records live](scim.md)

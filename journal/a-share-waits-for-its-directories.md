@@ -28,12 +28,12 @@ And `status` named a directory that had long answered, if the share's connector 
 
 ## The other order is open
 
-A file is closed to a group while the share's connector is away, and somebody then joins the group. [She is served it](../faults/sources/joiner-reads-file-closed-to-her-new-group.py) until the share is read or its lease ends.
+A file is closed to a group while the share's connector is away, and somebody then joins the group. [She is served it](../faults/connect/joiner-reads-file-closed-to-her-new-group.py) until the share is read or its lease ends.
 The mirror of this rule would mend it: a directory adds no member until each share has been walked again. Then one dead share would keep every new colleague out of all the others, and each side would have to answer while it waits. It was not built.
 
 ## Samba's Unix list
 
 The same checks found that Samba folds a group's deny into the Unix entry of each allowed user who is in the group when the rules are set. She leaves, and Samba still refuses her.
-[The script](../faults/limits/samba-keeps-deny-of-group-that-was-left.py) sets the same rules again: the descriptor has the same bytes, the directory is the same, and Samba lets her in. So what the connector reads can't tell the two apart.
+[The script](../faults/connect/samba-keeps-deny-of-group-that-was-left.py) sets the same rules again: the descriptor has the same bytes, the directory is the same, and Samba lets her in. So what the connector reads can't tell the two apart.
 
 It could close both, by keeping out each user who is allowed by name wherever any group is denied. That closes an ordinary file to the very people whom it names, for a past that it can't see. Samba's `acl_xattr:ignore system acls = yes` removes the second list instead.

@@ -24,6 +24,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A fenced site of 0.3.0 confirmed a revocation](fenced-cluster-of-last-release-confirms-revocation.md)
 - [A fenced cluster took an operator's settings](fenced-cluster-takes-settings.md)
 - [A fenced cluster took a write after its restart](fenced-cluster-takes-write-after-restart.md)
+- [A folder couldn't be retracted before a release](folder-retraction-cannot-be-repeated-in-recovery.md)
 - [Form letters stalled the version store](form-letters-stall-version-store.md)
 - [Garbled text took quadratic time](garbled-text-is-quadratic.md)
 - [A gateway's wrong clock stopped an archive's snapshots, or had its history pruned early](gateways-clock-misdates-snapshots.md)
@@ -203,6 +204,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Deleting a report closed later ones with the same notice](deleted-file-closes-later-siblings.md)
 - [A deleted letter walled the files with its footer](deleted-letter-walls-files-with-its-footer.md)
 - [A deleted claim's typed form walled a new claim](deleted-typed-form-walls-new-claim.md)
+- [A directory undid a revocation by sending a group again](directory-undoes-revocation-by-sending-group-again.md)
 - [directory-words-for-disabled-still-grant](directory-words-for-disabled-still-grant.md)
 - [A draft shed its wall though it kept its name](draft-moved-under-same-name-sheds-wall.md)
 - [A draft that returned with a new date shed its wall](draft-redated-after-a-gap-sheds-wall.md)
@@ -285,6 +287,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A lift by name put a merge's host in the giver's folder](lift-of-merged-host-placed-by-hand-gives-other-folder.md)
 - [lift-of-shared-level-passes-others-lower-one](lift-of-shared-level-passes-others-lower-one.md)
 - [Lifting a stale file put it in the other file's folder](lift-of-stale-file-gives-it-to-other-folder.md)
+- [picket lift offered a leaver whom the feed had dropped](lift-offers-leaver-whom-the-feed-has-dropped.md)
 - [lift-takes-anothers-level](lift-takes-anothers-level.md)
 - [Lifting a `requires` hid documents from the group's members](lifting-requires-hides-documents-from-members.md)
 - [A listing was lost after five seconds](listing-is-lost-after-five-seconds.md)
@@ -424,6 +427,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [sync-before-import-walls-folders-own-team](sync-before-import-walls-folders-own-team.md)
 - [A sync of only revocations was refused](sync-of-only-revocations-is-refused.md)
 - [A sync's removal waited for the version store](sync-removal-waits-for-version-store.md)
+- [A sync removed a person's grant after a revocation](sync-removes-persons-grant-after-a-revocation.md)
 - [Sync without imported file ends pin](sync-without-imported-file-ends-pin.md)
 - [A template on another host walled a whole folder](template-on-other-host-walls-whole-folder.md)
 - [An import's temporary walls put a late catch-up on hold](temporary-walls-put-catch-up-on-hold.md)
@@ -597,6 +601,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An older line revived a deleted old id](older-line-revives-deleted-document-that-was-split.md)
 - [An older line revived a deleted newcomer](older-line-revives-deleted-newcomer.md)
 - [One feed postponed an expiry that another had named](one-feed-postpones-anothers-expiry.md)
+- [One night at level 0 undid a person's lowering](one-night-at-level-0-undoes-persons-lowering.md)
 - [A moved clause cost another file its footer](outside-retraction-takes-shared-footer.md)
 - [A patch of long documents made each running search take hundreds of megabytes](patch-of-long-documents-swamps-gateway.md)
 - [A banded print moved a decimal point](pdf-banded-print-moves-decimal-point.md)
@@ -761,6 +766,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Later files waited beside one that waited](later-files-wait-beside-one-that-waits.md)
 - [later-import-revives-overtaken-import](later-import-revives-overtaken-import.md)
 - [load-beside-fingerprinting-serves-retracted-value](load-beside-fingerprinting-serves-retracted-value.md)
+- [Each load in a recovery stalled for half a minute](load-in-recovery-stalls-half-a-minute.md)
 - [A renamed and purged file returned if its trace was lost](lost-trace-lets-purged-file-return.md)
 - [mentioned-title-is-withheld-after-its-heading-changes](mentioned-title-is-withheld-after-its-heading-changes.md)
 - [A merge of over 100 files dropped retractions](merge-of-many-drops-retraction.md)
@@ -1019,6 +1025,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A merge copied damaged long vectors under good checksums](merge-vouches-for-damaged-vectors.md)
 - [After a change of model, a feed couldn't bring its vectors](model-change-skips-vectors-of-versioned-feed.md)
 - [Purges kept damaged vectors from being made again](purges-keep-damaged-vectors-unmended.md)
+- [A recovery as written dropped the embedding model](recovery-as-written-drops-embedding-model.md)
 - [refused-put-sends-retracted-text](refused-put-sends-retracted-text.md)
 - [A repeated load replaced its documents with copies that had no vectors](repeated-load-erases-vectors.md)
 - [Searches of 64 dimensions missed rare topics](short-vectors-miss-rare-topics.md)
@@ -1222,6 +1229,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A reinstatement that catch-up recovered was undone by the next load](recovered-reinstatement-is-undone-by-next-load.md)
 - [A renewal that catch-up recovered kept the old expiry](recovered-renewal-keeps-old-expiry.md)
 - [A version that catch-up recovered lost an innocent title](recovered-version-loses-innocent-title.md)
+- [A recovery in the manual's order served a retracted file](recovery-in-manuals-order-serves-retracted-file.md)
 - [A recovery cut an archive's `--keep` to seven days](recovery-shortens-archives-keep.md)
 - [A release found no gap, though the old cluster had run on](release-finds-no-gap-though-archive-outran-catch-up.md)
 - [A release revived an ended admin key](release-revives-ended-admin-key.md)

@@ -9,7 +9,6 @@ the same. With CONTROL=1 Picket reads the share only then.
 import os
 
 from domain import ADMIN_READS, READ, Domain
-
 from lib import Cluster, finish, port
 
 c = Cluster(port(23000), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")

@@ -6,7 +6,6 @@ With CONTROL=1 the share is read after the file was closed.
 import os
 
 from domain import ADMIN_READS, READ, Domain
-
 from lib import Cluster, finish, port
 
 c = Cluster(port(23000), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")

@@ -1,0 +1,88 @@
+"""A query of ten words has one typo, and another word's only document is hidden during the search. The answer is not
+partial, and leaves that word uncorrected though nothing of the user's has it at the answer's snapshot. Nothing
+hidden is shown.
+
+Promise 7: corrections depend only on what the user may see at the snapshot. Cause: the corrections take the query
+past MaxCorrectedTerms, so keyword.Query.Unsampled gives checkCorrected no suspects (gateway/read/search/typos.go).
+CONTROL=1 asks with nine words.
+"""
+
+import bisect
+import os
+import threading
+import time
+
+from lib import Cluster, add, doc, finish, port, remove
+
+KNOWN = "cellar window garden kitchen ceiling timber plaster" + ("" if os.environ.get("CONTROL") else " carpet")
+DOCS = [doc("own/a", KNOWN + " flood"), doc("own/b", "subsidence floor"), doc("one/a", "subsidense")]
+QUERY = {"text": KNOWN + " floow subsidense"}
+
+
+def steps():
+    return [[take("one")], [give("one")]]
+
+
+c = Cluster(port(7400), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
+
+
+def give(folder):
+    return add("folder:" + folder, "viewer", "user:ana")
+
+
+def take(folder):
+    return remove("folder:" + folder, "viewer", "user:ana")
+
+
+def search(**more):
+    return c.call("SearchService/Search", {"user": "ana", "mode": "SEARCH_MODE_KEYWORD", **QUERY, **more})
+
+
+def corrects(answer):
+    return "subsidense" in [x["typed"] for x in answer.get("corrections", [])]
+
+
+def revision(token):
+    return int(c.call("TokenService/DecodeToken", {"token": token})["permissionRevision"])
+
+
+put = c.put(*DOCS)["token"]
+c.perms(
+    *(add("doc:" + d["id"], "parent", "folder:" + d["id"].split("/")[0]) for d in DOCS),
+    give("own"),
+    give("one"),
+    give("other"),
+)
+STEPS = steps()
+HIDDEN = [take("one") in step for step in STEPS]
+for step, is_hidden in zip(
+    STEPS, HIDDEN, strict=False
+):  # when all is calm, the word is corrected just while its folder is hidden
+    assert corrects(search(at_least=[put, c.perms(*step)["token"]], wait_for_index=True)) == is_hidden
+answers, writes, until = [], [], time.time() + 20
+
+
+def ask():
+    while time.time() < until:
+        answers.append(search())
+
+
+askers = [threading.Thread(target=ask) for _ in range(6)]
+for t in askers:
+    t.start()
+while time.time() < until:
+    writes += [c.perms(*step)["token"] for step in STEPS]
+for t in askers:
+    t.join()
+writes = [revision(t) for t in writes]
+
+
+def is_hidden(answer):
+    return HIDDEN[(bisect.bisect_right(writes, revision(answer["snapshot"])) - 1) % len(STEPS)]
+
+
+wrong = [a for a in answers if not a.get("partial") and not corrects(a) and is_hidden(a)]
+finish(
+    wrong,
+    f"{len(wrong)} of {len(answers)} answers are not partial, and leave a word uncorrected that is hidden at their snapshot",
+)
