@@ -54,7 +54,7 @@ class Links:
             threading.Lock(),
             [socket.create_server(("127.0.0.1", 0)) for _ in range(2)],
         )
-        s.urls = ["http://127.0.0.1:%d" % line.getsockname()[1] for line in listeners]
+        s.urls = [f"http://127.0.0.1:{line.getsockname()[1]}" for line in listeners]
         for gw, line in enumerate(listeners):
             threading.Thread(target=s.accept, args=(gw, line), daemon=True).start()
 

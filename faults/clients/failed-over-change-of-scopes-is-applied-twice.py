@@ -73,7 +73,7 @@ def accept():
 
 
 threading.Thread(target=accept, daemon=True).start()
-url = "http://127.0.0.1:%d" % listener.getsockname()[1]
+url = f"http://127.0.0.1:{listener.getsockname()[1]}"
 if SYNONYMS:
     picket.Client(url, c.key).write_synonyms([{"words": ["flood", "inundation"]}])
 else:

@@ -82,7 +82,7 @@ if KILL:  # the client's first two calls must go to one gateway, so the other is
         accept(1)
 
     threading.Thread(target=reopen, daemon=True).start()
-urls = ["http://127.0.0.1:%d" % p for p in [listeners[0].getsockname()[1]] + ([second[1]] if KILL else [])]
+urls = [f"http://127.0.0.1:{p}" for p in [listeners[0].getsockname()[1]] + ([second[1]] if KILL else [])]
 r = subprocess.run(
     [PICKET, "grant", "--url", ",".join(urls), "doc:claim", "viewer", "user:ana"],
     env={**os.environ, "PICKET_KEY": key},
