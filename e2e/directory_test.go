@@ -207,7 +207,9 @@ func provisionAsOkta(p provisioner) {
 	p.patch("/Groups/"+group, `{"op": "remove", "path": "members[value eq \"%s\"]"}`, id)
 	require.Empty(p.t, p.call(200, "GET", "/Groups/"+group, "").Members)
 	join()
-	require.True(p.t, sees(), "until the directory has agreed")
+	require.False(p.t, sees(), "also when the directory takes the member out and puts them back")
+	p.permit("group:Sales member user:oz")
+	require.True(p.t, sees())
 
 	p.permit("suspend user:oz")
 	setActive(false)

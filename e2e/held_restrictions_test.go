@@ -3,6 +3,7 @@ package e2e
 import (
 	"io"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,9 +16,12 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/awaited"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -142,6 +146,55 @@ func TestANoteUndoesNoLaterWrite(t *testing.T) {
 	mustRun(t, "expire", "--dir", c.Dir, "offer", "--never")
 	serveAgain(t, c)
 	require.Equal(t, []string{"corrected", "notice", "offer", "old letter"}, s.texts("ana"))
+}
+
+// The gap had a file that was retracted and then quoted, and one that left a retracted folder.
+func TestWhatIsNotedBindsTheLoadsBeforeTheRelease(t *testing.T) {
+	t.Parallel()
+	const secret, other = "The claimant has been treated for depression since the spring.", "Asbestos was found in the roof space of the annex."
+	c, s := heldSinceMonday(t)
+	mustRun(t, "retract", "--dir", c.Dir, "shelf/letter.md", "old-letter")
+	mustRun(t, "retract", "--dir", c.Dir, "--folder", "shelf/claim")
+	require.Contains(t, mustRun(t, "retract", "--dir", c.Dir, "--folder", "claim-7", "--preview", "--json"), `"retracted"`, "what is here doesn't wait")
+	s.permit("folder:shelf viewer user:ana")
+	shelf := filepath.Join(t.TempDir(), "shelf")
+	files := map[string]string{"letter.md": secret, "claim/survey.md": other, "claim/photo.md": "The van was parked beside the old mill all night."}
+	loadTexts(t, c, shelf, files)
+	files["memo.md"], files["survey.md"] = "The broker rang twice on Monday about the renewal.\n\n"+secret, other
+	delete(files, "claim/survey.md")
+	loadTexts(t, c, shelf, files)
+
+	_, err := rig.Run(t, "release", "--dir", c.Dir, "--accept-gap")
+	require.ErrorContains(t, err, "shelf/claim/survey.md")
+	mustRun(t, "release", "--dir", c.Dir, "--accept-gap", "--drop-unmatched")
+	c.WaitReady()
+	require.NotContains(t, strings.Join(s.texts("ana"), " "), "depression")
+}
+
+func TestNotedHoldsFollowAMoveEachWithItsReason(t *testing.T) {
+	t.Parallel()
+	c, s := heldSinceMonday(t)
+	mustRun(t, "hold", "--dir", c.Dir, "claim-17", "--reason", "first matter")
+	mustRun(t, "hold", "--dir", c.Dir, "claim-17", "--reason", "second matter")
+	s.loadForAna("CLM-17", "The reserve is 90,000.", "claim-17")
+	_, err := rig.Run(t, "purge", "--dir", c.Dir, "CLM-17")
+	require.ErrorContains(t, err, "hold")
+	mustRun(t, "hold", "--dir", c.Dir, "CLM-17", "--reason", "second matter", "--release")
+	_, err = rig.Run(t, "purge", "--dir", c.Dir, "CLM-17")
+	require.ErrorContains(t, err, "hold")
+}
+
+// A release has died just after it lifted the hold.
+func TestAReleaseThatIsRunAgainForgetsTheNotes(t *testing.T) {
+	c, _ := start(t, smallClusterWith(cluster.Embedding{}))
+	session, err := operator.Open(t.Context(), c.Dir, io.Discard)
+	require.NoError(t, err)
+	defer session.Close()
+	require.NoError(t, backup.NoteAwaited(t.Context(), session, awaited.Restriction{Kind: awaited.Selection, Folders: []string{"claim-7"}}))
+	mustRun(t, "release", "--dir", c.Dir)
+	left, err := session.Read(t.Context(), token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.AwaitedPrefix}})
+	require.NoError(t, err)
+	require.Empty(t, left.Values)
 }
 
 func TestANoteLeavesACatchUpWhole(t *testing.T) {

@@ -48,6 +48,10 @@ A model that tested the first version found ten bugs in a quarter of an hour. Ea
 | The last release's command lifted the hold and knew no notes | Nothing is noted before `finalize`, and the refusal says to repeat it after the loads |
 | A suspension under a name that SCIM gave in the gap reached nobody, since a hold refuses SCIM's renames | The release now waits for the name. The rename is still refused |
 
+A third reader found four more. Each came from waiting for the release while loads went on, so a put on hold now repeats all the notes of its documents, under their old ids too, and not only holds.
+A load had quoted a sentence whose retraction was only noted, a renamed document had escaped its hold, and a file had left a noted folder. No gateway can repeat a folder's retraction, so the release names such files.
+The fourth was a release that died just after it lifted the hold, and left notes for a later one.
+
 Left: a group or a thing that is taken out of another keeps only the walls that this cluster has at that time. A folder that is renamed in the gap is noticed by one document that its retraction had matched.
 
 ## Cost

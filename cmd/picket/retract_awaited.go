@@ -53,6 +53,9 @@ func (s *retractionSelection) noteIfOnHold(
 	}
 	defer session.Close()
 	for _, r := range s.restrictions(options) {
+		if r.Left, err = listLeft(cmd, c, r); err != nil {
+			return false, err
+		}
 		one := selectionOf(r)
 		err := one.retractNow(cmd, c, options, asJSON)
 		r.Matched = one.first
@@ -90,7 +93,14 @@ func selectionOf(r awaited.Restriction) *retractionSelection {
 // repeatSelection fails if what the selection has matched before has left the folder, since files of the gap may have gone with it.
 func repeatSelection(cmd *cobra.Command, c *client.Client, r awaited.Restriction) error {
 	err := selectionOf(r).retractNow(cmd, c, &picketv1.RetractDocumentsRequest{Also: r.Also, Spare: r.Spare}, false)
-	if r.Matched == "" || err != nil && !matchesNothing(err) {
+	if err != nil && (r.Matched == "" || !matchesNothing(err)) {
+		return err
+	}
+	left, err := listLeft(cmd, c, r)
+	if left = slices.DeleteFunc(left, func(id string) bool { return slices.Contains(r.Left, id) }); len(left) > 0 {
+		return fmt.Errorf("these files have left the folder since, and are not retracted: %s", refusal.List(left))
+	}
+	if err != nil || r.Matched == "" {
 		return err
 	}
 	if len(r.Folders) == 0 { // a retracted document has no metadata to match
@@ -101,6 +111,26 @@ func repeatSelection(cmd *cobra.Command, c *client.Client, r awaited.Restriction
 		err = fmt.Errorf("%q has left the folder, which may have been renamed", r.Matched)
 	}
 	return err
+}
+
+// listLeft returns the files that have moved out of a selection's folder, and are in service elsewhere.
+func listLeft(cmd *cobra.Command, c *client.Client, r awaited.Restriction) (left []string, _ error) {
+	if len(r.Folders) == 0 {
+		return nil, nil
+	}
+	var inFolder []*picketv1.StoredDocument
+	for doc, err := range c.Documents(cmd.Context(), &picketv1.ListDocumentsRequest{Folders: r.Folders}) {
+		if isOfEmptyFolderOnHold(err) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		inFolder = append(inFolder, doc)
+	}
+	stayed := listingOf(inFolder)
+	return idsOf(inFolder, func(doc *picketv1.StoredDocument) bool {
+		return doc.MovedTo != "" && stayed[doc.MovedTo] == nil && !doc.Retracted
+	}), nil
 }
 
 // matchesNothing is false if there is more to say, such as of documents that couldn't be judged.

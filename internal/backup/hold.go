@@ -107,6 +107,9 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 		if err := releaseLosses(ctx, s, losses); err != nil { // the index may have yet to be compared
 			return err
 		}
+		if err := forgetAwaited(ctx, s); err != nil {
+			return err
+		}
 		s.Say("The cluster is not on hold.")
 		return noteEarlierRelease(ctx, s)
 	}

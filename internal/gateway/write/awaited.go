@@ -99,6 +99,13 @@ func (svc *Service) noteIfAwaited(ctx context.Context, req writeRequest, refused
 	if isOnHold, err := svc.mayLackWrites(ctx, token.Versions); err != nil || !isOnHold { // a release has come and gone meanwhile
 		return cmp.Or(err, refused)
 	}
+	if len(restrictions) > 1 { // those of the documents that are here needn't wait for the others
+		for _, r := range restrictions {
+			if err := svc.repeatOne(ctx, r); err != nil {
+				return err
+			}
+		}
+	}
 	return refusal.New(connect.CodeOf(refused), awaited.Noted, "%s. %s", refusal.Message(refused), awaited.Promise)
 }
 
@@ -108,30 +115,46 @@ func (svc *Service) writeNotes(ctx context.Context, entries []*wire.RawWrite_Ent
 	return err
 }
 
-// holdIfAwaited follows a put, before it is acknowledged. A legal hold can't wait for the release, since the next load,
-// retraction or purge would erase what it is to keep.
-func (svc *Service) holdIfAwaited(ctx context.Context, documents []*picketv1.Document) error {
+// repeatAwaited follows a put, before it is acknowledged. The next load could replace what a hold is to keep, or copy what is
+// to be retracted, so those can't wait for the release. What is refused here is left for that.
+func (svc *Service) repeatAwaited(ctx context.Context, documents []*picketv1.Document) error {
 	if _, err := svc.Follower.Mirror(); err == nil && !svc.mayHaveNotes() {
 		return nil
 	}
-	notes, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{awaited.PrefixOf(awaited.Hold)}})
-	if err != nil {
-		return err
+	read := &wire.GetRequest{}
+	for _, doc := range documents {
+		for _, id := range append([]string{doc.Id}, doc.MovedFrom...) {
+			read.Prefixes = append(read.Prefixes, awaited.PrefixOf(id))
+		}
 	}
-	for _, note := range notes {
-		r, err := awaited.Parse(note.Value)
-		if err != nil {
-			return err
+	notes, err := svc.GetLatest(ctx, token.Versions, read)
+	values := make([][]byte, len(notes))
+	for i, note := range notes {
+		values[i] = note.Value
+	}
+	restrictions, malformed := awaited.Parse(values...)
+	err = cmp.Or(err, malformed)
+	for _, r := range restrictions {
+		if err == nil && len(r.Chunks) == 0 {
+			err = svc.repeatOne(ctx, r)
 		}
-		if !slices.ContainsFunc(documents, func(doc *picketv1.Document) bool { return doc.Id == r.Document }) {
-			continue
-		}
-		_, err = svc.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason})
-		if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // a load may have skipped it
-			return refusal.Unavailable(refusal.CatchingUp, "%q is stored, but its legal hold isn't (%s): send it again", r.Document, refusal.Message(err))
-		}
+	}
+	if err != nil {
+		return refusal.Unavailable(refusal.CatchingUp, "the documents are stored, but their noted restrictions aren't (%s): send it again", refusal.Message(err))
 	}
 	return nil
+}
+
+// repeatOne returns only an error that may pass.
+func (svc *Service) repeatOne(ctx context.Context, r awaited.Restriction) error {
+	found, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.VersionKey(r.Document)}})
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	if err := r.Repeat(ctx, svc, found[0].Value); refusal.MayPass(err) {
+		return err
+	}
+	return ctx.Err()
 }
 
 // lacksAny reports whether the store lacks the document or the version that any of some restrictions names.

@@ -1,14 +1,17 @@
 // Package awaited has the restrictions that wait for their documents, while a cluster is on hold.
 //
 // A recovered cluster lacks what was loaded in its gap. An operator who repeats that time's restrictions will thus name
-// documents that only a later load brings. Each such restriction is noted in the version store, and picket release repeats it.
+// documents that only a later load brings. Each such restriction is noted in the version store, and is repeated by the put
+// that brings its document, or else by picket release.
 // Nothing is served meanwhile, so the order of an operator's steps doesn't matter.
 package awaited
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,8 +44,8 @@ const (
 	Purge      Kind = "purge"
 )
 
-// Order has holds first, so that nothing erases what one of them is to keep.
-var Order = []Kind{Hold, Expiry, Retraction, Selection, Purge}
+// order has holds first, so that nothing erases what one of them is to keep.
+var order = []Kind{Hold, Expiry, Retraction, Selection, Purge}
 
 // A Restriction is of one document, or of those in one folder, or of those that meet some conditions. This is a stored format.
 type Restriction struct {
@@ -61,23 +64,28 @@ type Restriction struct {
 	Spare   []string `json:"spare,omitempty"`
 	// Matched is a document that a selection has retracted already, if there is one.
 	Matched string `json:"matched,omitempty"`
+	// Left has the files that had left a selection's folder before it was noted.
+	Left []string `json:"left,omitempty"`
 }
 
 // Entry notes the restriction. The same one always has the same key.
 func (r Restriction) Entry() *wire.RawWrite_Entry {
 	value, _ := json.Marshal(r) // strings, numbers and the API's times always encode
-	r.Matched = ""
+	r.Matched, r.Left = "", nil
 	name, _ := json.Marshal(r)
 	sum := sha256.Sum256(name)
 	key := fmt.Appendf(nil, "%s%x", r.Prefix(), sum[:16])
 	return &wire.RawWrite_Entry{Key: key, Value: value, OpensNothing: true, ClosesNothing: true}
 }
 
-// PrefixOf begins the keys of one kind's notes.
-func PrefixOf(kind Kind) []byte { return keys.Under(keys.AwaitedPrefix, string(kind)+"/") }
+// PrefixOf begins the keys of one document's notes.
+func PrefixOf(document string) []byte { return keys.Under(keys.AwaitedPrefix, document+"\x00") }
 
-// Prefix begins the keys of the notes of the same kind and document.
-func (r Restriction) Prefix() []byte { return fmt.Appendf(PrefixOf(r.Kind), "%s\x00", r.Document) }
+// Prefix begins the keys of the notes that the restriction settles once it is applied: those of its document and kind,
+// and for a hold its reason.
+func (r Restriction) Prefix() []byte {
+	return fmt.Appendf(PrefixOf(r.Document), "%s/%x/", r.Kind, sha256.Sum256([]byte(r.Reason)))
+}
 
 // Entries notes some restrictions, in a write that fails if a release has begun, which would miss them.
 func Entries(restrictions ...Restriction) []*wire.RawWrite_Entry {
@@ -88,10 +96,18 @@ func Entries(restrictions ...Restriction) []*wire.RawWrite_Entry {
 	return entries
 }
 
-// Parse reads the value of an Entry.
-func Parse(value []byte) (r Restriction, err error) {
-	err = json.Unmarshal(value, &r)
-	return r, err
+// Parse reads the values of some entries, and returns their restrictions in the order in which they are to be repeated.
+func Parse(values ...[]byte) ([]Restriction, error) {
+	all := make([]Restriction, len(values))
+	for i, value := range values {
+		if err := json.Unmarshal(value, &all[i]); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(all, func(a, b Restriction) int {
+		return cmp.Or(slices.Index(order, a.Kind)-slices.Index(order, b.Kind), strings.Compare(a.Document, b.Document))
+	})
+	return all, nil
 }
 
 // String names the restriction as its command does.
