@@ -17,7 +17,7 @@ internal = $(addprefix ./internal/,$(1))
 # without lists the packages of the first patterns that are not among those of the second.
 without = $$(go list $(1) | grep -vxF "$$(go list $(2))")
 # A script finds an earlier release's binary in one of these variables. Only those that some script names are built.
-EARLIER_RELEASES := RELEASE_012=bf3c720 PREVIOUS=d8c5631a RELEASE_031=768fb053
+EARLIER_RELEASES := RELEASE_012=bf3c720 PREVIOUS=d8c5631a RELEASE_031=768fb053 RELEASE_040=5c4910b0
 NEEDED_RELEASES := $(foreach release,$(EARLIER_RELEASES),$(if $(shell grep -rlw --include '*.py' $(firstword $(subst =, ,$(release))) faults),$(release)))
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)

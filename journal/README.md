@@ -70,6 +70,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [The membership: copies that merge, and names that keep their votes](membership.md)
 - [Naming a source's principals](naming-a-sources-principals.md)
 - [Only a connector opens its own rows](only-a-connector-fills-its-groups.md)
+- [Pacing the log](pacing-the-log.md)
 - [Where the packets go](packets.md)
 - [Placing replicas across hosts and zones](placing-replicas.md)
 - [Connections that stayed refused after a rotation](refused-connections.md)
@@ -123,6 +124,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A late catch-up repeats each cluster's moves on the other](a-catch-up-repeats-both-clusters-moves.md)
 - [A feed's move](a-feeds-move.md)
 - [A move ends its old id](a-move-ends-its-old-id.md)
+- [A move takes effect at one point](a-move-takes-effect-at-one-point.md)
 - [An export's rows keep their sources](an-exports-rows-keep-their-sources.md)
 - [The caps on feeds of permissions, and on SCIM](caps-of-the-feeds.md)
 - [Catching up late](catching-up-late.md)
@@ -134,12 +136,15 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Leads about the gateway, feeds and readers](leads-of-the-gateway.md)
 - [Links between versions](links-between-versions.md)
 - [A neglected queue must not hold up a store](neglected-queue.md)
+- [One gate for every change by a feed](one-gate-for-feeds.md)
 - [Links between ids in the permission store](permission-links.md)
 - [Moved folders: an outline, and a copy of the strays](strays.md)
+- [The server says which file is which](the-server-says-which-file-is-which.md)
 
 ## Imports and review
 
 - [Alike files](alike-files.md)
+- [An unattended share](an-unattended-share.md)
 - [Both sides of a guess](both-sides-of-a-guess.md)
 - [Bugs found by reading the code against its libraries](bugs-review.md)
 - [The caps of the fingerprints](caps-of-the-fingerprints.md)
@@ -154,6 +159,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Links between files](links-between-files.md)
 - [Marks of parts, and values during a debt](marks-of-parts.md)
 - [Old editions](old-editions.md)
+- [Every new text is compared with all retracted text](quotations.md)
 - [How often the importer asks, on real histories](rates-of-questions.md)
 - [What a reader would have to guess is left out](readers-do-not-guess.md)
 - [Titles that repeat retracted text](retracted-titles.md)
@@ -172,6 +178,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Reading a claims share](claim-files.md)
 - [PDF, Word and HTML: serving only what a reader sees](files-as-readers-see-them.md)
 - [Reading Parquet and Markdown as they were meant](reading-files.md)
+- [Reading workbooks, slides and mail better, and bringing nothing back](rewording.md)
 - [What a reader sees](what-a-reader-sees.md)
 
 ## Search by words
@@ -249,6 +256,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Counts, facets and sorting without a leak](counts-and-sorting.md)
 - [Erasing retracted text in place](erasing-in-place.md)
 - [Erasing a value from a chunk's own metadata](erasing-values-in-chunks.md)
+- [A failed erasure is a debt](erasure-debts.md)
 - [Nodes that are up, and worse than their peers](grey-failures.md)
 - [A shard takes changes in less often](holding-changes.md)
 - [More threads than cores on an index node](index-threads.md)

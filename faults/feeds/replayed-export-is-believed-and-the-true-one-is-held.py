@@ -1,11 +1,9 @@
-"""A table has only gained a row. Last night's export is piped again by mistake, after tonight's. It withdraws the new
-row with exit 0 and no warning, and is then recorded as the source's latest. From then on the TRUE export is "stale":
-every night exits with 1 and the row stays hidden, until the table changes or somebody passes --as-of.
+"""A table has only gained a row. Last night's export, without `source_version`, is piped again by mistake, after tonight's.
+It withdraws the new row. The true export then repeats an earlier one, so the row is held back and listed, and each
+night exits with 1, until the table changes or somebody passes `--as-of now`. Release 0.4.0 served it the next night.
 
-Promise 9 makes the replay the stale file (it has the rows of one that was replaced), and promise 6. landed.md admits
-that an export which repeats a replaced one is held, but here the system itself has promoted the known replay. Cause:
-importer/lacking.go settleExport: a repeat that brings no old text is "as good as a new one". NEW: the release mends
-it the next night. CONTROL=1 replays tonight's.
+Promise 6. The same four exports are also an addition, a deletion and a replay, which must not bring the row back: see
+journal/one-gate-for-feeds.md. CONTROL=1 replays tonight's.
 """
 
 import json

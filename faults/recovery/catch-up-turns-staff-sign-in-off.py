@@ -29,8 +29,7 @@ token = provider.mint()
 assert old.sees("ana", "claim", key=token)
 old.stop(*old.nodes)
 said = "\n".join(
-    new.cli(*step).text
-    for step in (["restore", ROOT + "/backup"], ["catch-up", old.dir + "/data"], ["release"])
+    new.cli(*step).text for step in (["restore", ROOT + "/backup"], ["catch-up", old.dir + "/data"], ["release"])
 )
 say(said)
 new.healthy()

@@ -11,19 +11,28 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An amount matched its groups of digits](amount-matches-its-groups-of-digits.md)
 - [Any issuer passed for Entra](any-issuer-passes-for-entra.md)
 - [The retention deleted the last sound snapshot](archive-prunes-last-sound-snapshot.md)
+- [attachment-with-latin1-name-is-left-out](attachment-with-latin1-name-is-left-out.md)
+- [backlog-makes-each-write-dearer](backlog-makes-each-write-dearer.md)
 - [A bulk retraction missed what was put meanwhile](bulk-retraction-misses-what-is-put-meanwhile.md)
 - [A clause's number beside two prices was a price](clause-beside-two-prices-is-a-price.md)
 - [A clause's number took the sign of the sum beside it](clause-number-beside-a-sum-matches-another.md)
 - [create-key-ignores-request-id](create-key-ignores-request-id.md)
 - [A CSV that 0.3.0 loaded was refused](csv-refuses-comment-and-spaced-date.md)
 - [A damaged fence let the old cluster serve](damaged-last-entry-unfences-old-cluster.md)
+- [deleted-file-is-served-from-recycle-bin](deleted-file-is-served-from-recycle-bin.md)
+- [deletion-that-overtakes-its-document-is-forgotten](deletion-that-overtakes-its-document-is-forgotten.md)
+- [earlier-source-keeps-deleted-row-served-for-good](earlier-source-keeps-deleted-row-served-for-good.md)
+- [east-asian-date-is-served-as-number](east-asian-date-is-served-as-number.md)
+- [empty-permissions-file-withdraws-all-documents](empty-permissions-file-withdraws-all-documents.md)
 - [`explain` refused the snapshot of an export](explain-refuses-snapshot-of-fetch.md)
+- [export-older-than-a-batch-withdraws-its-rows](export-older-than-a-batch-withdraws-its-rows.md)
 - [failed-put-keeps-text-past-retraction](failed-put-keeps-text-past-retraction.md)
 - [The gateways couldn't read a fence that root had written](fence-unreadable-to-gateways-user.md)
 - [A fenced cluster and a standby exported stale permissions](fenced-cluster-exports-stale-permissions.md)
 - [A fenced site of 0.3.0 confirmed a revocation](fenced-cluster-of-last-release-confirms-revocation.md)
 - [A fenced cluster took an operator's settings](fenced-cluster-takes-settings.md)
 - [A fenced cluster took a write after its restart](fenced-cluster-takes-write-after-restart.md)
+- [figure-is-served-in-wrong-section-of-its-format](figure-is-served-in-wrong-section-of-its-format.md)
 - [A folder couldn't be retracted before a release](folder-retraction-cannot-be-repeated-in-recovery.md)
 - [Form letters stalled the version store](form-letters-stall-version-store.md)
 - [Garbled text took quadratic time](garbled-text-is-quadratic.md)
@@ -31,8 +40,12 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An edited copy lost a title that was withheld for a moment](get-edit-put-loses-withheld-title.md)
 - [Black text on a black gradient was served beside an icon](icon-uncovers-text-on-black-gradient.md)
 - [An identifier with an @ was missed in a file's name](identifier-with-at-sign-is-missed-in-file-name.md)
+- [inline-document-in-outlook-file-vanishes](inline-document-in-outlook-file-vanishes.md)
+- [japanese-mail-without-charset-is-served-as-codes](japanese-mail-without-charset-is-served-as-codes.md)
 - [A JSON put within the limits was refused](json-put-within-limits-is-refused.md)
 - [keep-superseded-put-needs-permission-store](keep-superseded-put-needs-permission-store.md)
+- [large-attached-workbook-takes-its-mail-with-it](large-attached-workbook-takes-its-mail-with-it.md)
+- [late-export-withdraws-row-that-a-later-batch-has-given](late-export-withdraws-row-that-a-later-batch-has-given.md)
 - [A late load undid one that changed nothing](late-load-after-unchanged-load.md)
 - [A late write undid a patch that changed nothing](late-patch-undoes-patch-that-changed-nothing.md)
 - [A late put undid a load that changed nothing](late-put-undoes-unchanged-load.md)
@@ -40,24 +53,37 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A long Word table took minutes](long-word-table-is-quadratic.md)
 - [One search over many keys of metadata took 10 s](many-metadata-keys.md)
 - [`/mcp` took an ID token](mcp-takes-id-token.md)
+- [micrograms-on-slide-become-milligrams](micrograms-on-slide-become-milligrams.md)
 - [A `not` matched a document whose chunks were all retracted](not-matches-document-without-chunks.md)
+- [A noted retraction let a later load serve its text](noted-retraction-lets-later-load-serve-its-text.md)
 - [An old gateway refuses a long page token](old-gateway-refuses-long-page-token.md)
+- [old-line-without-text-withdraws-newer-version](old-line-without-text-withdraws-newer-version.md)
+- [outlook-file-without-unicode-is-garbled](outlook-file-without-unicode-is-garbled.md)
 - [The pages of a corrected search ended early](pages-of-corrected-search-end-early.md)
 - [A patch between pages repeated results](patch-between-pages-repeats-results.md)
 - [A null in a patch kept the old value](patch-with-null-keeps-old-value.md)
 - [A paused site woke without its archive, and served past its fence](paused-cluster-serves-past-its-fence.md)
+- [piped-old-export-brings-back-replaced-text](piped-old-export-brings-back-replaced-text.md)
 - [A price beside a bracketed number was missed](price-beside-bracketed-number-is-missed.md)
 - [put-after-settings-keeps-nothing](put-after-settings-keeps-nothing.md)
+- [quoted-name-of-sender-is-served-encoded](quoted-name-of-sender-is-served-encoded.md)
 - [A ranked search dropped a document that was patched ahead of its snapshot](ranked-search-drops-document-patched-ahead.md)
+- [reads-wait-behind-64-stale-poll-replies](reads-wait-behind-64-stale-poll-replies.md)
 - [recheck-keeps-retracted-title](recheck-keeps-retracted-title.md)
+- [A release retracted a document that had been reinstated](release-retracts-reinstated-document.md)
+- [reloading-gateways-starve-the-stores-writes](reloading-gateways-starve-the-stores-writes.md)
 - [A repeated `copy add` or `gateway add` made two nodes](repeated-copy-add-makes-two.md)
 - [A request id was reused while the other store was slow](request-id-reused-while-store-is-slow.md)
+- [A restriction that was noted during a release was never applied](restriction-noted-during-release-is-never-applied.md)
 - [A preview omitted what a retraction would reach](retract-preview-omits-documents-that-go.md)
 - [retracted-cell-returns-in-row-like-prose](retracted-cell-returns-in-row-like-prose.md)
+- [signed-attachment-locks-whole-mail](signed-attachment-locks-whole-mail.md)
 - [A slow put that is abandoned quickly replaces a later one](slow-abandoned-put-replaces-later-put.md)
 - [One slow clock had kept versions dropped early](slow-clock-drops-kept-versions.md)
 - [A release over a slow link never fenced](slow-link-release-never-fences.md)
+- [stale-batch-replaces-a-later-correction](stale-batch-replaces-a-later-correction.md)
 - [A file with an old footer took the restrictions of all that had dropped it](straggler-takes-all-restrictions.md)
+- [textless-line-makes-create-only-put-fail](textless-line-makes-create-only-put-fail.md)
 - [Beside patches, the total disagreed with the results](total-disagrees-with-results-beside-patches.md)
 - [A repeat of an unchanged load undid a correction](unchanged-load-forgets-request-id.md)
 - [A file that is undeleted beside a mirror is hidden](undeleted-file-beside-mirror-is-hidden.md)
@@ -65,6 +91,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An upgraded gateway served past a fence after a pause](upgraded-gateway-serves-past-fence-after-pause.md)
 - [Verify takes the pruning of a listed snapshot for damage](verify-takes-pruning-of-listed-snapshot-for-damage.md)
 - [A watch missed ends after `reset-clock`](watch-misses-ends-after-reset-clock.md)
+- [workbook-with-long-sheet-name-is-called-damaged](workbook-with-long-sheet-name-is-called-damaged.md)
 
 ## Stores and clusters
 
@@ -80,8 +107,11 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A clean stop in turn waited for a dead replica](clean-stop-in-turn-waits-for-dead-replica.md)
 - [A crash during a repair stopped the store](crash-during-repair-stops-store.md)
 - [A cut file postponed an end](cut-offset-postpones-end.md)
+- [date-in-named-zone-is-taken-for-utc](date-in-named-zone-is-taken-for-utc.md)
 - [A wait for a dead gateway was blamed on the version store](dead-gateway-stops-restarted-cluster.md)
+- [An edit that kept size and date gave new readers the old text](edit-that-keeps-size-and-date-serves-old-text.md)
 - [A store whose disks are all slow elects no leader](equally-slow-disks-elect-no-leader.md)
+- [Failed closings went unsaid during a long pass](failed-closings-are-swallowed-in-a-long-pass.md)
 - [A fast leader makes a release skip lost retractions](fast-leader-makes-release-skip-lost-retraction.md)
 - [A leader's fast clock misdates the history](fast-leader-misdates-history.md)
 - [Finalize ignored the spares](finalize-ignores-spares.md)
@@ -96,12 +126,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A large document couldn't be read over a slow link](large-document-unreadable-on-slow-link.md)
 - [A large read waited for a replica that was cut off in mid-reply](large-read-waits-for-silent-replica.md)
 - [A large write on a slow link deposed each leader](large-write-on-slow-link-deposes-leaders.md)
+- [The last release's command ignored the notes](last-releases-command-ignores-notes.md)
 - [A leader behind a closed port led on](leader-behind-closed-port-blocks-revocations.md)
 - [A leader that no full-sized packet reached stayed the leader](leader-behind-mtu-black-hole-stays.md)
 - [A leader that large packets didn't reach stayed the leader](leader-deaf-to-large-packets-stays.md)
 - [A deaf leader gave way again and again, to nobody](leader-gives-way-to-nobody.md)
 - [A leader that could not send entries stayed the leader](leader-that-cannot-replicate-stays-leader.md)
 - [A leader whose links stuck in turn stayed the leader](leader-with-staggered-stuck-links-stays.md)
+- [A link served the files of a closed folder](link-serves-files-of-closed-folder.md)
 - [A gateway with a lossy link deposed healthy leaders](lossy-gateway-deposes-healthy-leader.md)
 - [A replica hung if its spare logs were deleted](missing-spare-log-hangs-replica.md)
 - [A move gave one zone every voter](move-after-repair-gives-zone-every-voter.md)
@@ -184,6 +216,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - ["Grant back" dropped a grant's end](console-grants-back-without-end.md)
 - [The console says "Granted" for a grant that gives nothing](console-says-granted-past-its-end.md)
 - ["Grant back" gave nothing back after "Send again" had lost its reply too](console-send-again-loses-grant-back.md)
+- [copied-batch-brings-back-numbered-row-that-a-sync-dropped](copied-batch-brings-back-numbered-row-that-a-sync-dropped.md)
 - [copied-claim-wholly-rewritten-sheds-wall](copied-claim-wholly-rewritten-sheds-wall.md)
 - [A copy of an old feed lifted an expiry](copied-jsonl-lifts-expiry.md)
 - [A copy of a tidied template is hidden from all](copy-of-tidied-template-is-hidden-from-all.md)
@@ -211,6 +244,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Edited advice, taken early beside a footer, shed its wall](edited-advice-taken-early-beside-footer-sheds-wall.md)
 - [Edited advice that is taken early sheds its wall](edited-advice-taken-early-sheds-wall.md)
 - [election-after-restore-loses-later-grants](election-after-restore-loses-later-grants.md)
+- [One emptied folder kept walls from following elsewhere](emptied-folder-makes-walls-stop-following.md)
 - [A viewer loses a small folder's own files when it takes in all the files of one from which they were revoked](emptied-folders-revocation-ends-grant-on-its-host.md)
 - [emptied-revoked-folder-hides-its-host-folder](emptied-revoked-folder-hides-its-host-folder.md)
 - [An empty cluster refused the sync of an export](empty-cluster-refuses-sync-of-export.md)
@@ -233,17 +267,23 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [file-leaves-revoked-folder-and-opens](file-leaves-revoked-folder-and-opens.md)
 - [file-moved-back-into-revoked-folder-stays-hidden](file-moved-back-into-revoked-folder-stays-hidden.md)
 - [A file that moved between hosts shed its wall](file-moved-between-hosts-sheds-wall.md)
+- [A file that moved to another share lost its wall](file-moved-to-another-share-loses-its-wall.md)
+- [A file that was saved and moved lost its wall](file-saved-and-moved-loses-its-wall.md)
 - [If a folder that a person has placed is emptied into a small open one, that one's own files are hidden until `picket lift`](filed-away-folder-emptied-into-open-one-hides-it.md)
 - [A first conversion shed its wall when a new scan was converted](first-conversion-sheds-wall-when-rescan-is-converted.md)
 - [first-load-cut-name-grants](first-load-cut-name-grants.md)
 - [first-row-skipped-as-title](first-row-skipped-as-title.md)
 - [A flipped bit in an operator's cluster.json revoked a healthy node](flipped-bit-in-operators-file-ends-node.md)
+- [flood-of-searches-holds-up-another-keys-revocations](flood-of-searches-holds-up-another-keys-revocations.md)
 - [A folder key's early grant locked it out of a new file](folder-key-locks-itself-out-by-its-own-grant.md)
 - [A folder key's sync saved no wall while the version store was down](folder-keys-sync-saves-no-wall-while-versions-down.md)
+- [A folder that was made on the server's disk lost its wall](folder-made-on-disk-loses-its-wall-when-renamed.md)
+- [A folder that moved during a walk lost its wall](folder-moved-during-a-walk-loses-its-wall.md)
 - [A folder that is put back by way of staging kept its wall](folder-put-back-keeps-its-wall.md)
 - [A folder that was put back lifted the wall of what had joined it](folder-put-back-lifts-wall-of-what-joined-it.md)
 - [A rename above a file lifted the wall that it had kept](folder-rename-lifts-kept-wall.md)
 - [A folder whose name was refilled lost its revocation](folder-rollover-lifts-revocation.md)
+- [A folder that took its parent's place lost its wall](folder-that-replaces-its-parent-loses-its-wall.md)
 - [A folder with a new name and new text sheds its wall](folder-with-new-name-and-text-sheds-wall.md)
 - [A gateway whose disk hung stayed ready](gateway-with-hung-disk-stays-ready.md)
 - [Renamed folders and scans lost their walls when the permission store went back](going-back-sheds-walls-of-folders-and-scans.md)
@@ -257,6 +297,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An ignored note made an ended grant permanent](ignored-note-makes-ended-grant-permanent.md)
 - [import-before-sync-sheds-folders-revocation](import-before-sync-sheds-folders-revocation.md)
 - [An imported export walled off innocent readers](imported-export-walls-off-innocent-readers.md)
+- [An interrupted release left its notes](interrupted-release-leaves-notes.md)
 - [An interrupted split lost its walls](interrupted-split-drops-walls.md)
 - [Key without lift lifts end by remove and add](key-without-lift-lifts-end-by-remove-and-add.md)
 - [A large load walled a reader off from a file that stayed inside its folder](large-load-walls-reader-of-file-that-stays-inside.md)
@@ -289,6 +330,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Lifting a stale file put it in the other file's folder](lift-of-stale-file-gives-it-to-other-folder.md)
 - [picket lift offered a leaver whom the feed had dropped](lift-offers-leaver-whom-the-feed-has-dropped.md)
 - [lift-takes-anothers-level](lift-takes-anothers-level.md)
+- [lifted-wall-stays-on-renumbered-claim](lifted-wall-stays-on-renumbered-claim.md)
 - [Lifting a `requires` hid documents from the group's members](lifting-requires-hides-documents-from-members.md)
 - [A listing was lost after five seconds](listing-is-lost-after-five-seconds.md)
 - [A long draft shed its wall when it was filed](long-draft-filed-as-signed-sheds-wall.md)
@@ -329,7 +371,9 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An old release lifted a later retraction](old-release-lifts-later-retraction.md)
 - [Release 0.2.0 lifted limits for good](old-release-lifts-limits-for-good.md)
 - [The oldest draft shed its wall with a new date](oldest-dated-draft-redated-sheds-wall.md)
+- [one-revocation-hides-every-claim-that-closes](one-revocation-hides-every-claim-that-closes.md)
 - [one-row-cut-ends-pin](one-row-cut-ends-pin.md)
+- [overlapping-syncs-leave-deleted-row-served](overlapping-syncs-leave-deleted-row-served.md)
 - [own-level-keeps-folders-from-being-kept](own-level-keeps-folders-from-being-kept.md)
 - [A scan that left a page behind shed its wall](page-left-behind-sheds-scans-wall.md)
 - [A pause of the version store left walls on a moved document](paused-version-store-leaves-walls-on-moved-document.md)
@@ -344,6 +388,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A file that is put back keeps its wall if its first folder has moved](put-back-under-moved-home-keeps-wall.md)
 - [A grant that was abandoned quickly undid a revocation](quickly-abandoned-grant-undoes-revocation.md)
 - [A put that was abandoned in a short stall replaced a later one](quickly-abandoned-put-replaces-later-put.md)
+- [A recovery undid a lowered clearance](recovery-in-manuals-order-undoes-lowered-clearance.md)
+- [A recovery took a wall that reached nothing](recovery-takes-wall-that-reaches-nothing.md)
+- [A refused release forgot a folder's retraction](refused-release-forgets-folder-retraction.md)
+- [refused-sync-drops-its-walls-and-suspensions](refused-sync-drops-its-walls-and-suspensions.md)
 - [After a late catch-up, a group that a feed had left gave no walls when the feed returned](rejoined-member-misses-wall-after-catch-up.md)
 - [A release without `--seen` covers a later wall](release-without-seen-covers-later-wall.md)
 - [An export that was loaded again hid a scan after OCR](reloaded-export-hides-scan-after-ocr.md)
@@ -352,9 +400,11 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A claim that was renamed and wholly rewritten shed its wall](renamed-claim-wholly-rewritten-sheds-wall.md)
 - [A scan lost its wall when its folder was renamed](renamed-folder-drops-wall-of-scan.md)
 - [An empty subfolder lost its wall in a rename](renamed-parent-drops-subfolder-wall.md)
+- [renumbered-claim-without-text-stops-sync](renumbered-claim-without-text-stops-sync.md)
 - [Reordered cut export ends pin](reordered-cut-export-ends-pin.md)
 - [A reordered export that was cut twice ended a pin](reordered-export-cut-twice-ends-pin.md)
 - [A repeat of lost nights walls bystanders](repeat-of-lost-nights-walls-bystanders.md)
+- [repeat-of-saved-grant-is-told-nothing-was-done](repeat-of-saved-grant-is-told-nothing-was-done.md)
 - [A grant that had ended was called "already so"](repeated-grant-is-called-already-so.md)
 - [A repeated SCIM deletion could get 404 from a write that wasn't saved](repeated-scim-delete-trusts-unsaved-write.md)
 - [A replaced host acknowledged a revocation that was then lost](replaced-host-acknowledges-lost-revocation.md)
@@ -369,6 +419,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A return let in a revoked viewer whom the folder got as the document left](return-to-folder-opened-as-it-left.md)
 - [A return to a folder that had moved shed a revocation](return-to-moved-origin-sheds-revocation.md)
 - [reversed-nesting-blocks-every-sync](reversed-nesting-blocks-every-sync.md)
+- [revocation-waits-behind-every-queued-grant](revocation-waits-behind-every-queued-grant.md)
 - [A revocation under a file's old id didn't say that its user still read the file](revoke-under-old-id-hides-remaining-access.md)
 - [A broad group's revocation hides a moved file from everybody](revoked-broad-group-hides-moved-file-from-all.md)
 - [Revoked documents set the weights of a search](revoked-documents-set-scores.md)
@@ -418,6 +469,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A shift of ids spread one wall to all later ids](shift-spreads-one-wall-to-all-later-ids.md)
 - [A short stall let an abandoned write in](short-stall-lets-abandoned-write-in.md)
 - [A feed named an id that it had skipped, and the document lost its wall](skipped-id-named-later-loses-wall.md)
+- [slow-survivor-stops-all-revocations](slow-survivor-stops-all-revocations.md)
 - [source-other-names-is-not-reserved](source-other-names-is-not-reserved.md)
 - [Parts of a long file lost its walls](split-of-long-file-drops-walls.md)
 - [A stale file took back text that only grants had closed](stale-file-takes-back-text-closed-by-grants.md)
@@ -425,10 +477,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [stale-sync-refiles-in-open-folder](stale-sync-refiles-in-open-folder.md)
 - [sync-before-import-forgets-revoked-parent](sync-before-import-forgets-revoked-parent.md)
 - [sync-before-import-walls-folders-own-team](sync-before-import-walls-folders-own-team.md)
+- [sync-fails-every-night-after-temp-leaves](sync-fails-every-night-after-temp-leaves.md)
 - [A sync of only revocations was refused](sync-of-only-revocations-is-refused.md)
 - [A sync's removal waited for the version store](sync-removal-waits-for-version-store.md)
 - [A sync removed a person's grant after a revocation](sync-removes-persons-grant-after-a-revocation.md)
+- [sync-says-nobody-sees-visible-documents](sync-says-nobody-sees-visible-documents.md)
+- [sync-withdraws-document-that-another-source-has-taken](sync-withdraws-document-that-another-source-has-taken.md)
 - [Sync without imported file ends pin](sync-without-imported-file-ends-pin.md)
+- [sync-without-source-stops-unrelated-imports](sync-without-source-stops-unrelated-imports.md)
 - [A template on another host walled a whole folder](template-on-other-host-walls-whole-folder.md)
 - [An import's temporary walls put a late catch-up on hold](temporary-walls-put-catch-up-on-hold.md)
 - [The twentieth draft shed its wall](twentieth-draft-renumbered-sheds-wall.md)
@@ -436,6 +492,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An unchanged sync reopened a merged host](unchanged-sync-reopens-merged-host.md)
 - [An open letter that is deleted and restored takes the wall of another that came while it was away](undeleted-letter-takes-wall-of-later-one.md)
 - [Undoing a fence lifted a catch-up's hold](undone-hand-over-lifts-hold-of-check-line.md)
+- [A file that couldn't be read lost its wall](unread-file-of-a-share-loses-its-wall.md)
 - [unreadable-file-outside-closes-the-copy](unreadable-file-outside-closes-the-copy.md)
 - [Nothing checked that restrictions were repeated at new places](unrepeated-revocation-is-released.md)
 - [A vector that 0.1.2 retracted returned under a new model](upgrade-and-new-model-lift-wordless-retraction.md)
@@ -444,6 +501,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [upgrade-pins-feeds-suspension-of-spelling](upgrade-pins-feeds-suspension-of-spelling.md)
 - [The first permission write after an upgrade could never be saved](upgrade-write-copies-every-wall.md)
 - [A sentence that 0.1.1 retracted returned in another spelling](upgraded-retraction-lifted-by-spelling.md)
+- [wall-on-empty-claim-folder-stops-import](wall-on-empty-claim-folder-stops-import.md)
 - [A wall that was repeated by hand didn't reach what had left](wall-repeated-by-hand-is-not-carried.md)
 - [wall-stays-behind-between-retracted-ids](wall-stays-behind-between-retracted-ids.md)
 - [A walled file's new edition was served](walled-file-with-new-figures-is-served.md)
@@ -455,16 +513,19 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [walls-only-row-takes-unknown-names](walls-only-row-takes-unknown-names.md)
 - [If a withheld folder is emptied into a small open one, that one's own files are hidden until `picket lift`](withheld-folder-emptied-into-open-one-hides-it.md)
 - [year-9999-spelling-lifts-end](year-9999-spelling-lifts-end.md)
+- [zeros-are-not-written-again-after-a-failed-sync](zeros-are-not-written-again-after-a-failed-sync.md)
 
 ## Feeds and moves
 
 - [act-under-old-clusters-id-misses-split](act-under-old-clusters-id-misses-split.md)
+- [audit-changes-blames-folders-for-a-feeds-withdrawal](audit-changes-blames-folders-for-a-feeds-withdrawal.md)
 - [bad-row-leaves-moved-document-open](bad-row-leaves-moved-document-open.md)
 - [A catch-up from 0.3.0 left a feed's old id open](catch-up-from-old-release-leaves-old-id-open.md)
 - [A late catch-up hid the rest of a split for good](catch-up-hides-rest-of-split-for-good.md)
 - [catch-up-locks-out-user-renamed-in-both](catch-up-locks-out-user-renamed-in-both.md)
 - [After a late catch-up, a folder that a feed had moved from gave no walls when the feed returned](catch-up-takes-feeds-move-for-a-persons.md)
 - [After a late catch-up, a folder that a feed had left gave no walls when the feed returned](catch-up-takes-feeds-removal-for-a-persons.md)
+- [chain-of-moves-of-a-held-document-never-loads](chain-of-moves-of-a-held-document-never-loads.md)
 - [A folder's changes omitted what had moved out](changes-of-folder-omit-what-moved-out.md)
 - [A clause that moved between imported folders was served](clause-moved-between-folders-is-served.md)
 - [A clause that was cut and pasted shed its restrictions](clause-moved-in-one-night-is-served.md)
@@ -482,6 +543,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [dead-link-opens-namesake](dead-link-opens-namesake.md)
 - [A deleted letter closed the next customer's](deleted-letter-closes-next-customers.md)
 - [A deleted old edition closes the current one](deleted-old-edition-closes-current-one.md)
+- [deleted-unknown-old-id-retracts-its-successor](deleted-unknown-old-id-retracts-its-successor.md)
+- [deletion-of-an-old-id-leaves-its-document-served](deletion-of-an-old-id-leaves-its-document-served.md)
 - [A draft that was moved over the last edition was hidden](draft-moved-over-old-edition-is-hidden.md)
 - [An earlier expiry with the same source_version was dropped](earlier-expiry-of-same-source-version-is-dropped.md)
 - [An edit renewed an old id's restrictions](edit-renews-old-ids-restrictions.md)
@@ -506,17 +569,22 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [feed-that-follows-rename-cannot-resume](feed-that-follows-rename-cannot-resume.md)
 - [A feed's deletion was recorded as made by hand](feeds-deletion-is-recorded-as-by-hand.md)
 - [A feed's expiry on an old id missed the new id](feeds-expiry-on-old-id-misses-new-id.md)
+- [feeds-move-keeps-no-superseded-version](feeds-move-keeps-no-superseded-version.md)
 - [A feed's passing level erased a folder's kept one](feeds-passing-level-erases-kept-folder-level.md)
 - [A file that is moved by mistake and copied back stays hidden](file-moved-by-mistake-and-copied-back-is-hidden.md)
+- [A file that moved during a walk lost its wall](file-moved-during-a-walk-is-served-without-its-wall.md)
 - [filed-away-text-served-by-placed-host](filed-away-text-served-by-placed-host.md)
 - [A flipped bit in a host's `cluster.json` could still undo a move everywhere](flipped-bit-in-unguarded-cluster-json-spreads.md)
 - [folder-import-ends-hand-move](folder-import-ends-hand-move.md)
 - [A folder's import withdrew a feed's document](folder-import-withdraws-feeds-document.md)
 - [A folder's key locked itself out](folder-key-locks-itself-out.md)
 - [A folder key's write in flight outruns a move](folder-keys-write-in-flight-outruns-move.md)
+- [A folder that moved to another share lost its wall](folder-moved-to-another-share-loses-its-wall.md)
+- [folder-retraction-misses-document-whose-move-failed](folder-retraction-misses-document-whose-move-failed.md)
 - [A folder's retraction missed a file that was absent](folder-retraction-misses-file-that-returns.md)
 - [A forwarded expiry closed a newcomer midway](forwarded-expiry-closes-newcomer-midway.md)
 - [Moved text lost its walls when the permission store went back](going-back-sheds-walls-of-moved-text.md)
+- [half-cent-is-rounded-down](half-cent-is-rounded-down.md)
 - [hire-in-two-nights-is-walled-from-moved-files](hire-in-two-nights-is-walled-from-moved-files.md)
 - [hold-ignores-moved-from](hold-ignores-moved-from.md)
 - [A padded highlight split a word and a sum](html-padded-highlight-splits-word-and-sum.md)
@@ -545,12 +613,15 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A late postponement undid an expiry of the old id](late-postponement-undoes-expiry-of-old-id.md)
 - [A late return left an old id open](late-return-leaves-old-id-open.md)
 - [A move that was made twice hid the way of a late return](late-return-leaves-old-id-unwalled.md)
+- [late-split-ends-its-rest-for-good](late-split-ends-its-rest-for-good.md)
+- [late-split-takes-its-newer-rest-out-of-service](late-split-takes-its-newer-rest-out-of-service.md)
 - [A late swap left a merged rest unwalled](late-swap-leaves-merged-rest-unwalled.md)
 - [A late swap leaves an old id unwalled](late-swap-leaves-old-id-unwalled.md)
 - [A later expiry on a retitled old id missed the new id](later-expiry-on-retitled-old-id-misses-new-id.md)
 - [A link at the old name hid a move](link-at-old-name-hides-move.md)
 - [A lost move closed its old id by the wrong document](lost-move-follows-another-document.md)
 - [lowered-clearance-outlives-feed](lowered-clearance-outlives-feed.md)
+- [manuals-feed-key-loses-a-move-and-its-retraction](manuals-feed-key-loses-a-move-and-its-retraction.md)
 - [Many closed old ids made searches slow](many-closed-old-ids-make-search-slow.md)
 - [mended-export-is-stale](mended-export-is-stale.md)
 - [A merge into a part that was once split off kept that part's readers](merge-back-into-split-part-keeps-its-readers.md)
@@ -560,6 +631,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A merge and then a split held up retractions](merge-then-split-stalls-retractions.md)
 - [A missed newcomer cut off a later merge](missed-newcomer-cuts-later-merge.md)
 - [A missed rename undid a later split](missed-rename-undoes-later-split.md)
+- [A move advised `picket lift --all` for nothing](move-advises-lift-all-for-nothing.md)
 - [A move declared after a retraction left the old id served](move-after-retraction-leaves-old-id-served.md)
 - [move-beside-bad-row-counts-held-back-viewers](move-beside-bad-row-counts-held-back-viewers.md)
 - [A move beside a down shard hid an innocent title](move-beside-down-shard-hides-innocent-title.md)
@@ -580,12 +652,16 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Moves from folder with many ends stall store](moves-from-folder-with-many-ends-stall-store.md)
 - [A named claim that moved one place shed its wall](named-claim-moved-one-place-sheds-wall.md)
 - [new-file-at-withheld-moves-name-is-hidden](new-file-at-withheld-moves-name-is-hidden.md)
+- [A new file got the text of a deleted one](new-file-gets-text-of-deleted-file.md)
 - [A new footer after a shift chained every id](new-footer-after-shift-chains-every-id.md)
+- [A new state, or a recovery, shed the wall of a renamed folder](new-state-sheds-wall-of-renamed-folder.md)
 - [A newcomer with a longer address expired the moved policy](newcomer-with-longer-address-expires-moved-policy.md)
 - [A newcomer with ", flat 2" expires the moved policy](newcomer-with-lower-case-flat-expires-moved-policy.md)
 - [A newcomer's split hid an unrelated old id](newcomers-split-hides-unrelated-old-id.md)
 - [Nights that were loaded newest first left an old id open](nights-newest-first-leave-old-id-open.md)
 - [A note that brought its own punctuation hid an expiry](note-after-unpunctuated-text-hides-expiry.md)
+- [A noted folder's retraction missed a file that a load had moved](noted-folder-retraction-misses-moved-file.md)
+- [A noted hold missed a moved document](noted-hold-misses-moved-document.md)
 - [An old id that was first loaded with its new id, or after it, was not linked](old-and-new-id-first-loaded-together-are-not-linked.md)
 - [An old edition at a file's former name is served](old-edition-at-former-name-is-served.md)
 - [An old edition of a file that was cut and renamed is served](old-edition-of-file-cut-and-renamed-is-served.md)
@@ -602,16 +678,21 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An older line revived a deleted newcomer](older-line-revives-deleted-newcomer.md)
 - [One feed postponed an expiry that another had named](one-feed-postpones-anothers-expiry.md)
 - [One night at level 0 undid a person's lowering](one-night-at-level-0-undoes-persons-lowering.md)
+- [one-small-request-of-folder-moves-stops-all-revocations](one-small-request-of-folder-moves-stops-all-revocations.md)
 - [A moved clause cost another file its footer](outside-retraction-takes-shared-footer.md)
+- [overlapping-moves-are-refused-for-a-based-on-never-sent](overlapping-moves-are-refused-for-a-based-on-never-sent.md)
 - [A patch of long documents made each running search take hundreds of megabytes](patch-of-long-documents-swamps-gateway.md)
 - [A banded print moved a decimal point](pdf-banded-print-moves-decimal-point.md)
 - [A plain put of an unchanged date expired a renewal](plain-put-of-unchanged-date-expires-renewal.md)
 - [A preview was wrong for old ids](preview-is-wrong-for-old-ids.md)
 - [purge-erases-refilled-feed-id](purge-erases-refilled-feed-id.md)
 - [A put between two loads shed an old id's retraction](put-between-loads-sheds-old-ids-retraction.md)
+- [put-refused-for-expected-version-has-ended-its-old-id](put-refused-for-expected-version-has-ended-its-old-id.md)
 - [quoted-advice-merged-into-renumbered-host](quoted-advice-merged-into-renumbered-host.md)
 - [Quoted advice of a split file counts as stock](quoted-advice-of-split-file-counts-as-stock.md)
 - [A scan's known heir was passed over](recorded-heir-of-scan-is-passed-over.md)
+- [refusal-says-nothing-was-done-but-old-id-has-ended](refusal-says-nothing-was-done-but-old-id-has-ended.md)
+- [refused-move-leaves-its-grant-on-the-new-id](refused-move-leaves-its-grant-on-the-new-id.md)
 - [A refused put still carried its move](refused-put-still-carries-its-move.md)
 - [`release` held back a later file of a retracted file's name](release-holds-back-later-file-of-that-name.md)
 - [`release` held back another part of a split file, and didn't say so](release-holds-back-other-part-of-split-file.md)
@@ -621,6 +702,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [`release` retracted an earlier file of the same name](release-retracts-earlier-file-of-that-name.md)
 - [`release` retracted a file that the lost writes had only renamed](release-retracts-renamed-file.md)
 - [`release` served a retracted section from its first file](release-serves-retracted-section-from-its-first-file.md)
+- [A release skipped a noted expiry](release-skips-noted-expiry.md)
 - [removed-damaged-file-opens-renamed-folder](removed-damaged-file-opens-renamed-folder.md)
 - [A rename between two releases served text whose purge was lost](rename-between-releases-serves-purged-text.md)
 - [A feed's merge ended a person's move of the document that took the text in](rename-frees-withheld-merge.md)
@@ -639,6 +721,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [The rest of a split took the other part's walls when it was renamed](renamed-rest-takes-other-parts-walls.md)
 - [A file deleted from a renamed root stayed in service](renamed-root-keeps-deleted-file.md)
 - [renumbered-document-stays-in-open-folder](renumbered-document-stays-in-open-folder.md)
+- [reopened-claim-stays-expired-unlisted](reopened-claim-stays-expired-unlisted.md)
+- [repeat-in-flight-hides-renamed-document-from-everybody](repeat-in-flight-hides-renamed-document-from-everybody.md)
 - [The repeat of one lost move hid the next from its old id](repeat-of-first-lost-move-opens-old-id.md)
 - [The repeat of a lost split serves a rest that was merged since](repeat-of-split-serves-rest-that-was-merged.md)
 - [A repeated split closed its part at a later merge](repeated-move-closes-taker-at-later-merge.md)
@@ -667,7 +751,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A retraction missed a feed's old ids](retraction-of-renamed-document-leaves-old-id-served.md)
 - [retraction-stops-after-1000-moves](retraction-stops-after-1000-moves.md)
 - [A restriction under the old cluster's id missed a file that both had moved](retraction-under-lost-id-misses-file.md)
+- [retried-merge-serves-text-to-readers-of-the-other-document](retried-merge-serves-text-to-readers-of-the-other-document.md)
+- [retried-move-sheds-revocation-made-in-between](retried-move-sheds-revocation-made-in-between.md)
 - [Reusing an id after a release opened an earlier one](reuse-after-release-opens-first-id.md)
+- [A saved file lost its wall when a folder above was renamed](saved-file-loses-its-wall-when-a-folder-above-is-renamed.md)
 - [A scan that is renamed and resampled sheds its wall](scan-renamed-and-resampled-sheds-wall.md)
 - [A scan that was renamed and run through OCR shed its wall](scan-renamed-with-ocr-sheds-wall.md)
 - [scim-removal-misses-renamed-group](scim-removal-misses-renamed-group.md)
@@ -684,6 +771,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A short shift past numbered places served a retracted record](short-shift-past-numbered-places-serves-retracted-record.md)
 - [An id that `moved_from` skipped passed on no expiry, and closed no host](skipped-id-passes-no-expiry-and-closes-no-host.md)
 - [A repeat of a lost move that brought no text ended the guard on its old id](skipped-repeat-of-move-lets-replay-in.md)
+- [slow-move-sheds-wall-put-on-its-folder](slow-move-sheds-wall-put-on-its-folder.md)
 - [split-before-rename-escapes-retraction](split-before-rename-escapes-retraction.md)
 - [A split's feed renewed a lifted wall](split-feed-renews-lifted-wall.md)
 - [A split of a third draft shed its restrictions](split-of-third-draft-sheds-all.md)
@@ -692,6 +780,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A stale file under a new name serves moved text](stale-file-under-new-name-serves-moved-text.md)
 - [A stale file brought back a clause that had moved in two steps](stale-folder-returns-clause-moved-over-two-nights.md)
 - [A stopped host was moved unasked, and woke with its witnesses](stopped-host-is-moved-unaffirmed-and-wakes.md)
+- [A takeover hid files with decomposed names](takeover-hides-files-with-decomposed-names.md)
 - [Text that was cut one night and pasted the next shed its restrictions](text-cut-one-night-and-pasted-the-next.md)
 - [A merge by `text_from` took an open folder](text-from-merge-takes-open-folder.md)
 - [A feed's third id missed what closed its second](third-id-misses-seconds-restrictions.md)
@@ -712,6 +801,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [user-renamed-in-both-reported-once](user-renamed-in-both-reported-once.md)
 - [A wall missed an old id from before the upgrade](wall-misses-old-id-from-before-upgrade.md)
 - [A wall missed an old id that had a line of its own](wall-misses-old-id-that-had-a-line.md)
+- [An empty folder lost its wall when it was renamed](wall-on-new-folder-misses-its-rename.md)
 - [A wall on a renamed document's new folder missed its old id](wall-on-new-folder-misses-old-id.md)
 - [wall-on-old-id-wedges-store](wall-on-old-id-wedges-store.md)
 - [A wall on one part closed the rest of a split](wall-on-part-closes-rest-of-split.md)
@@ -721,6 +811,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 ## Imports and review
 
 - [An email address matched longer ones](address-matches-other-addresses.md)
+- [attached-mail-shows-its-bcc](attached-mail-shows-its-bcc.md)
 - [bad-row-keeps-deleted-and-expired-documents](bad-row-keeps-deleted-and-expired-documents.md)
 - [Blurred, collapsed and unfilled text was served](blurred-and-unfilled-text-is-served.md)
 - [A merge through an id that was left as a stub kept the last host's readers](chained-merge-through-stub-keeps-last-hosts-readers.md)
@@ -737,6 +828,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [correction-after-sign-within-prose-is-held-back](correction-after-sign-within-prose-is-held-back.md)
 - [A cut-off sentence was served if it touched the word before](cut-off-sentence-glued-to-a-word-is-served.md)
 - [dated-file-names-skip-cut-checks](dated-file-names-skip-cut-checks.md)
+- [deleted-copies-make-a-retracted-sentence-a-form](deleted-copies-make-a-retracted-sentence-a-form.md)
 - [A draft from before an upgrade is hidden](draft-from-before-upgrade-is-hidden.md)
 - [The edition of a file that had returned under 0.3.0 was served](edition-after-upgrade-of-returned-file.md)
 - [The edition of a retracted file that had once been absent was served](edition-of-returned-retracted-file-is-served.md)
@@ -744,9 +836,11 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An exact copy of a form letter inherited nothing](exact-copy-of-form-letter-drops-all.md)
 - [A file that moved during an import lost everything](file-moved-during-import-drops-all.md)
 - [A bulk retraction skipped a document in question](folder-retraction-skips-document-in-question.md)
+- [footnote-mark-joins-figure-on-slide](footnote-mark-joins-figure-on-slide.md)
 - [A form from an older template is closed](form-from-older-template-is-closed.md)
 - [A form whose placeholder was replaced is hidden](form-with-filled-placeholder-is-hidden.md)
 - [A fourth draft served a retracted clause](fourth-draft-serves-retracted-clause.md)
+- [greater-than-sign-is-taken-for-quotation](greater-than-sign-is-taken-for-quotation.md)
 - [One file that a person moved stopped a folder key's imports](hand-move-stops-folder-keys-import.md)
 - [A pale "not" took only part of its sentence](hidden-not-leaves-rest-after-abbreviation.md)
 - [A picture over 100 pixels wide left no gap in its sentence](html-wide-picture-in-sentence-leaves-no-gap.md)
@@ -757,6 +851,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An interrupted import served a retracted file's new edition, if some of its text had moved too](interrupted-import-serves-edition-beside-moved-text.md)
 - [An interrupted import served what had replaced a retracted file](interrupted-import-serves-edition-of-retracted-file.md)
 - [An interrupted import shed a hold](interrupted-import-sheds-hold.md)
+- [killed-import-sheds-folders-wall-at-next-plain-line](killed-import-sheds-folders-wall-at-next-plain-line.md)
 - [A large question could not be released](large-question-cannot-be-released.md)
 - [large-retraction-never-marked](large-retraction-never-marked.md)
 - [A late put served a deleted file](late-import-serves-deleted-file.md)
@@ -787,6 +882,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Retracted old letters hid new ones](oldest-letters-retracted-hide-new-ones.md)
 - [One name stopped the import of a folder](one-file-name-stops-folder-import.md)
 - [One file stopped an import](one-readable-file-stops-the-import.md)
+- [one-retracted-mail-blanks-every-later-mail-with-its-standard-subject](one-retracted-mail-blanks-every-later-mail-with-its-standard-subject.md)
+- [One retraction hid every new letter on a share](one-retraction-hides-every-new-letter.md)
 - [An overlapping import failed a slow one](overlapping-import-fails-slow-import.md)
 - [An overtaken import lifted an expiry](overtaken-import-lifts-expiry.md)
 - [overtaken-import-still-grants](overtaken-import-still-grants.md)
@@ -797,6 +894,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Struck words scrambled their sentence](pdf-struck-words-scramble-sentence.md)
 - [Photos of one name stopped every import](photos-of-one-name-stop-imports.md)
 - [Policies from a clause library were imported slowly](policies-from-clause-library-import-slowly.md)
+- [A few private copies made a secret count as a footer](private-copies-make-a-secret-common.md)
 - [Quoted advice counted as a stock sentence](quoted-advice-counts-as-stock-sentence.md)
 - [A source_version kept --reinstate from working](reinstate-ignored-with-source-version.md)
 - [reinstated-file-is-retracted-again](reinstated-file-is-retracted-again.md)
@@ -806,6 +904,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [`release` took one repeat for all the retractions of a document](release-takes-one-repeat-for-all-retractions.md)
 - [A retracted remark returned beside a long label](remark-beside-long-label-returns.md)
 - [A retraction that was repeated on erased content stopped imports](repeated-chunk-retraction-stops-imports.md)
+- [repeated-import-brings-back-deleted-row](repeated-import-brings-back-deleted-row.md)
+- [reply-before-finalize-serves-subject-that-the-release-retracted](reply-before-finalize-serves-subject-that-the-release-retracted.md)
 - [A retraction by condition missed a file that returned](retract-where-misses-file-that-returns.md)
 - [A retracted clause that was cut beside an edit was served elsewhere](retracted-clause-cut-beside-an-edit-is-served.md)
 - [retracted-figure-returns-in-changed-row](retracted-figure-returns-in-changed-row.md)
@@ -813,12 +913,19 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [retracted-sentence-returns-before-abbreviation](retracted-sentence-returns-before-abbreviation.md)
 - [retracted-sentence-returns-before-no-break-space](retracted-sentence-returns-before-no-break-space.md)
 - [retracted-sentence-returns-before-touching-street](retracted-sentence-returns-before-touching-street.md)
+- [retracted-sentence-returns-below-a-greeting](retracted-sentence-returns-below-a-greeting.md)
+- [retracted-sentence-returns-in-latin1-reply](retracted-sentence-returns-in-latin1-reply.md)
+- [retracted-sentence-returns-in-rewrapped-reply](retracted-sentence-returns-in-rewrapped-reply.md)
 - [A retracted sentence returned past two caps](retracted-sentence-returns-past-caps.md)
+- [retracted-sentence-returns-with-its-link-rewritten](retracted-sentence-returns-with-its-link-rewritten.md)
+- [retracted-sentence-returns-with-its-link-spelt-out](retracted-sentence-returns-with-its-link-spelt-out.md)
 - [A retracted sentence returned without the footnote on its small number](retracted-sentence-returns-without-footnote-on-small-number.md)
 - [retracted-table-cell-is-served-again](retracted-table-cell-is-served-again.md)
 - [retracted-table-spins-gateways](retracted-table-spins-gateways.md)
+- [retracted-workbook-is-served-when-mailed-twice](retracted-workbook-is-served-when-mailed-twice.md)
 - [A retraction in a large document slowed every search](retraction-in-large-document-slows-every-search.md)
 - [A retraction of release 0.1.0 hides a new file of the same length](retraction-of-010-hides-new-file-of-same-length.md)
+- [retried-import-of-merge-serves-text-to-later-reader](retried-import-of-merge-serves-text-to-later-reader.md)
 - [A file that came back stopped every import](returning-file-blocks-every-import.md)
 - [Merges in reverse kept the last host's readers if one was named late](reversed-merges-named-late-keep-readers.md)
 - [Merges in reverse missed a retraction if one was named late](reversed-merges-named-late-miss-retraction.md)
@@ -830,18 +937,22 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A second import served a file that waited for an answer](second-import-serves-file-that-waits.md)
 - [A sentence that was added to a retracted file was served](sentence-added-to-retracted-file-is-served.md)
 - [A sentence that a retracted file gained as it was renamed was served](sentence-added-with-rename-is-served.md)
+- [sentence-below-a-greeting-returns-inside-another](sentence-below-a-greeting-returns-inside-another.md)
 - [A shift with a footer closed the document after a retracted one](shift-with-footer-after-retracted-id-closes-next.md)
 - [A short retracted cell returned](short-retracted-cell-returns.md)
 - [short-retracted-sentence-in-metadata](short-retracted-sentence-in-metadata.md)
 - [short-value-served-after-slow-retraction](short-value-served-after-slow-retraction.md)
+- [stale-import-serves-superseded-text](stale-import-serves-superseded-text.md)
 - [A stock sentence closed a renumbered claim](stock-sentence-closes-renumbered-claim.md)
 - [stock-sentence-retracts-innocent-letter](stock-sentence-retracts-innocent-letter.md)
 - [Text that crossed roots stopped a confined import](text-across-roots-stops-confined-import.md)
 - [text-file-is-taken-for-permissions](text-file-is-taken-for-permissions.md)
 - [Two renumberings in one import served retracted text](two-renumberings-in-one-import-serve-retracted-text.md)
 - [An unchecked value made a right guess partial](unchecked-value-makes-right-guess-partial.md)
+- [undone-edit-stops-nightly-import](undone-edit-stops-nightly-import.md)
 - [An import that didn't put a reworded file shed its retraction or expiry](unfinished-import-sheds-retraction-or-expiry.md)
 - [A file that was damaged for one night blocked every later import](unreadable-night-blocks-every-import.md)
+- [unreadable-subfolder-stops-every-import](unreadable-subfolder-stops-every-import.md)
 - [Text of a long file that was deleted under 0.1.2 returns without its walls](upgrade-forgets-deleted-files-sentences.md)
 - [Retracting a held file that 0.1.2 had deleted freed its text](upgrade-forgets-held-file-that-is-retracted.md)
 - [upgrade-holds-back-new-text-of-corrected-document](upgrade-holds-back-new-text-of-corrected-document.md)
@@ -877,6 +988,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Pale grey on the grey highlighter was served](docx-pale-grey-on-grey-highlighter-is-served.md)
 - [docx-set-and-ask-fields-are-served](docx-set-and-ask-fields-are-served.md)
 - [Text in its highlighter's colour was served](docx-text-in-highlighters-colour-is-served.md)
+- [grouped-shape-beside-slide-is-served](grouped-shape-beside-slide-is-served.md)
 - [A badge with a symbol hides the line beside it](html-badge-with-symbol-hides-text.md)
 - [Text under a shadow without a colour was served](html-bar-of-colourless-shadow-is-served.md)
 - [A `<base>` hid the sheet beside its page](html-base-loses-sheet-beside-page.md)
@@ -899,6 +1011,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A child of a shadow host that fits no slot was served](html-unslotted-child-is-served.md)
 - [Words in an ignored Parquet column ended nothing](ignored-parquet-words-end-nothing.md)
 - [Struck text was served from indented Markdown](indented-markdown-serves-struck-text.md)
+- [mail-with-long-line-is-called-damaged](mail-with-long-line-is-called-damaged.md)
 - [Markdown served struck and hidden text](markdown-hidden-and-struck-text-is-served.md)
 - [Markdown prose was cut](markdown-prose-is-cut.md)
 - [Markdown served a picture's bytes as text](markdown-serves-base64-pictures.md)
@@ -906,6 +1019,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A tilde undid a strike](markdown-struck-text-with-tilde-is-served.md)
 - [Struck text that starts with a tilde was served after a word](markdown-struck-tilde-after-word-is-served.md)
 - [A Markdown table was cut within a row](markdown-table-is-cut-within-a-row.md)
+- [masked-result-of-formula-is-served](masked-result-of-formula-is-served.md)
 - [A moved clause shed its restrictions with its footnote](moved-clause-with-footnote-sheds-restrictions.md)
 - [DuckDB's version 2 files with large unsigned ids were refused](parquet-duckdb-unsigned.md)
 - [16-bit floats were refused as metadata](parquet-half-floats.md)
@@ -965,6 +1079,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A key ignored the sign of a number](key-ignores-sign-of-number.md)
 - [Search missed a sum after its code, and a date before its time](keyword-misses-glued-sum-and-date.md)
 - [Sums, lists and twice-broken phrases were missed](keyword-search-misses-numbers-and-phrases.md)
+- [last-releases-command-leaves-dropped-rows-unfenced](last-releases-command-leaves-dropped-rows-unfenced.md)
 - [A late write of synonyms undid a later one](late-synonyms-undo-later-write.md)
 - [A later page named a correction that was hidden by then](later-page-names-hidden-correction.md)
 - [A long identifier was missed in a file's name](long-identifier-is-missed-in-file-name.md)
@@ -996,6 +1111,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A sorted search keeps a worse chunk beside a patch](sorted-patch-keeps-worse-chunk.md)
 - [A star in a phrase was dropped in silence](star-in-phrase-is-dropped-silently.md)
 - [A stop word beside OR emptied a search](stop-word-beside-or-empties-search.md)
+- [A synonym missed initials with dots](synonym-misses-initials-with-dots.md)
+- [A synonym that is a code lost documents](synonym-that-is-a-code-loses-documents.md)
 - [A synonym that was typed elsewhere was dropped](synonym-typed-elsewhere-is-dropped.md)
 - [A total lacks a result that was put and patched during the search](total-lacks-patched-result.md)
 - [A cell of two words hid its category](two-word-cell-hides-category.md)
@@ -1011,12 +1128,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 - [A user who sees a few huge documents had too low a recall](aimed-scans-miss-huge-documents.md)
 - [A damaged record of the embedding stopped a node](damaged-embedding-record-stops-node.md)
+- [A dead connection kept the embedding endpoint away](dead-connection-keeps-embedding-endpoint-away.md)
 - [The key couldn't go in `api-key`](embed-azure-key-header.md)
 - [A batch wasn't halved if its limit was worded in an unknown way](embed-batch-limit-wording.md)
 - [`init` gave a model 64 dimensions in silence](embed-default-dimensions.md)
 - [Under a quota, an import paid for the same vectors without end](embed-quota-livelock.md)
 - [With a slow service, every import failed](embed-slow-service.md)
 - [A throttle was taken for a text that is too long](embed-throttle-taken-for-size.md)
+- [expiry-waits-for-embedding-quota](expiry-waits-for-embedding-quota.md)
 - [Hybrid search gave up among many matches](hybrid-gives-up-on-many-matches.md)
 - [Chunks just under `min_similarity` hid hybrid matches](hybrid-near-miss-hides-matches.md)
 - [A hybrid search without words ignored its vector](hybrid-without-words-ignores-the-vector.md)
@@ -1043,6 +1162,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A sorted search lacked a document whose chunk had just been retracted](chunk-retraction-drops-document-from-sort.md)
 - [A chunk's retraction hid the document's other chunks for a moment](chunk-retraction-hides-other-chunks-from-search.md)
 - [Retracted text in a chunk's metadata is not erased](chunks-metadata-keeps-retracted-text-on-disk.md)
+- [Closings stopped while a shard was away](closings-stop-while-a-shard-is-away.md)
 - [A correction beside a down shard served an excerpt](correction-beside-down-shard-serves-excerpt.md)
 - [A small count is refused beside a large patch](count-refused-beside-large-patch.md)
 - [A crash during an erasure hid live chunks from words](crash-while-erasing-hides-live-chunks-from-words.md)
@@ -1059,9 +1179,12 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [keep-superseded-put-never-fits](keep-superseded-put-never-fits.md)
 - [Content that every replica had lost could not be put again](lost-content-cannot-be-loaded-again.md)
 - [A replica's start erased the note of a neighbour whose disk was being put back](neighbours-start-erases-note.md)
+- [A noted hold kept nothing until the release](noted-hold-keeps-nothing-until-release.md)
+- [one-failed-erasure-ends-all-erasing-of-a-segment](one-failed-erasure-ends-all-erasing-of-a-segment.md)
 - [A store that one of two shards knew to have gone back served](one-shard-of-two-remembers-revocation.md)
 - [A store that only index nodes knew to have gone back served](only-index-nodes-remember-revocation.md)
 - [Pages never ended after patches](pages-never-end-after-patches.md)
+- [passing-read-error-makes-searches-partial-for-good](passing-read-error-makes-searches-partial-for-good.md)
 - [A patch hid its document at a serving copy](patch-hides-document-at-serving-copy.md)
 - [A patched document left searches until it was indexed again](patched-document-leaves-searches.md)
 - [paused-shard-retracts-whole-host](paused-shard-retracts-whole-host.md)
@@ -1109,6 +1232,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A clause pasted under a label shed its restrictions](clause-pasted-under-label-sheds-restrictions.md)
 - [A confined key shed another's level under a folder of its own](confined-key-sheds-level-under-own-folder.md)
 - [An empty replacement shed a retraction](empty-replacement-sheds-retraction.md)
+- [file-merged-into-served-one-sheds-end](file-merged-into-served-one-sheds-end.md)
 - [A locked file that moved with its folder shed its own end](locked-file-sheds-end.md)
 - [Many keys of metadata took memory that no lane counted](metadata-keys-are-not-charged.md)
 - [A note after the word "building" shed an expiry](note-after-word-building-sheds-expiry.md)
@@ -1142,6 +1266,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [catch-up-after-a-write-makes-folder-stale](catch-up-after-a-write-makes-folder-stale.md)
 - [catch-up-batch-too-large](catch-up-batch-too-large.md)
 - [A catch-up dated a hold's release by the operator's clock](catch-up-dates-release-by-slow-clock.md)
+- [A catch-up deleted the record of the new model](catch-up-deletes-record-of-new-model.md)
 - [catch-up-drops-correction-of-earlier-retraction](catch-up-drops-correction-of-earlier-retraction.md)
 - [catch-up-ends-backed-up-memberships](catch-up-ends-backed-up-memberships.md)
 - [catch-up-fails-on-lost-and-found](catch-up-fails-on-lost-and-found.md)
@@ -1158,6 +1283,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [catch-up-leaves-out-grant-and-exits-0](catch-up-leaves-out-grant-and-exits-0.md)
 - [catch-up-leaves-retracted-metadata](catch-up-leaves-retracted-metadata.md)
 - [A catch-up locked out a user whom both clusters had renamed](catch-up-locks-out-user-both-renamed.md)
+- [catch-up-lowers-a-withdrawn-source-version-twice](catch-up-lowers-a-withdrawn-source-version-twice.md)
 - [catch-up-makes-folder-stale](catch-up-makes-folder-stale.md)
 - [catch-up-omits-corrected-document](catch-up-omits-corrected-document.md)
 - [catch-up-picks-older-folder](catch-up-picks-older-folder.md)
@@ -1169,8 +1295,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A catch-up served text that a later import had found gone](catch-up-undoes-later-import.md)
 - [A catch-up without an index disk exited with 0](catch-up-without-index-disk-exits-0.md)
 - [An unchanged folder was refused after a catch-up without index disks](catch-up-without-index-disks-makes-folder-stale.md)
+- [cell-hidden-by-conditional-format-is-served](cell-hidden-by-conditional-format-is-served.md)
 - [Clocks that went back just after an expiry brought the text back](clocks-go-back-just-after-expiry.md)
 - [A copied archive skipped the test of conditional writes](copied-archive-skips-test-of-conditional-writes.md)
+- [correction-after-struck-figure-vanishes](correction-after-struck-figure-vanishes.md)
 - [A damaged last entry stopped the archive, but not the writes](damaged-last-entry-stops-archive.md)
 - [A release wrote over a list of restrictions that it couldn't read](damaged-list-is-dropped-by-release.md)
 - [A dated backup is hidden when part of the draft is published](dated-backup-is-hidden-when-part-is-published.md)
@@ -1207,7 +1335,9 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A late catch-up forgets a walled scan](late-catch-up-forgets-walled-scan.md)
 - [A late catch-up forgot the folder that a staged document had left](late-catch-up-forgets-where-text-has-been.md)
 - [A late catch-up hid a scan that had gained text](late-catch-up-hides-scan-that-gained-text.md)
+- [late-catch-up-keeps-superseded-source-version](late-catch-up-keeps-superseded-source-version.md)
 - [A late catch-up kept a version that was retracted and replaced](late-catch-up-keeps-version-retracted-and-replaced.md)
+- [late-catch-up-leaves-deleted-row-served-for-good](late-catch-up-leaves-deleted-row-served-for-good.md)
 - [A late catch-up left an ended admin key working](late-catch-up-leaves-ended-admin-key.md)
 - [A late catch-up missed the conversion of a new scan](late-catch-up-misses-converted-new-scan.md)
 - [A late catch-up missed a scan that had left a folder](late-catch-up-misses-scan-that-left-folder.md)
@@ -1221,6 +1351,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A new edition is hidden after the old one was archived](new-edition-after-archiving-is-hidden.md)
 - [A file that took a purged file's id needed `--reinstate`](newcomer-after-backup-needs-reinstate.md)
 - [A newcomer to an old id was never served after a late catch-up](newcomer-is-never-put-again-after-catch-up.md)
+- [A note barred an exact catch-up](note-bars-the-catch-up.md)
 - [A restore dropped the recent kept versions of a backup of 0.1.2](old-backup-loses-recent-kept-versions.md)
 - [A backup of 0.1.2 is refused just after a hold's release](old-backup-refused-after-released-hold.md)
 - [Listing a day's log outlasted the first look](paged-listing-outlasts-first-look.md)
@@ -1247,8 +1378,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A restore kept the damaged records of one bad read](restore-keeps-record-of-bad-read.md)
 - [A restore into the old bundles revived an ended admin key](restore-revives-ended-admin-key.md)
 - [An empty `--to` restored everything](restore-to-empty-time-restores-everything.md)
+- [restore-to-time-leaves-deleted-row-served-for-good](restore-to-time-leaves-deleted-row-served-for-good.md)
 - [A restore to a time lost text that came late](restore-to-time-loses-text-that-came-late.md)
 - [A restore withheld an innocent title](restore-to-time-withholds-innocent-title.md)
+- [A restored state served one file's text as another's](restored-state-serves-one-files-text-as-another.md)
 - [A restored trail dropped all after a missing piece](restored-trail-drops-all-after-missing-piece.md)
 - [Stopping a second archive forgot the first](second-archive-stop-forgets-first-fence.md)
 - [A second restore could never take the archive](second-restore-can-never-take-archive.md)
@@ -1265,6 +1398,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A stopped archive still held revocations back](stopped-archive-still-blocks-revocations.md)
 - [Releasing a store ignored what the archive had](store-release-ignores-archived-revocation.md)
 - [The stores' one host misdates a backup](stores-host-misdates-backup.md)
+- [total-without-stored-value-vanishes](total-without-stored-value-vanishes.md)
 - [An upgrade while the archive was away stopped every gateway](upgrade-without-archive-stops-cluster.md)
 - [An upgrade while the archive was away stopped a lone gateway](upgrade-without-archive-stops-lone-gateway.md)
 - [`archive verify` called an archive sound that lacked text](verify-calls-archive-sound-that-lacks-text.md)
@@ -1275,6 +1409,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [`archive verify` missed a damaged trail](archive-verify-misses-damaged-trail.md)
 - [`archive verify` missed a trail's file that was gone](archive-verify-misses-trail-file.md)
 - [`audit changes` said nothing of lost history](audit-changes-hides-lost-history.md)
+- [automatic-reply-serves-subject-of-purged-mail](automatic-reply-serves-subject-of-purged-mail.md)
 - [A catch-up purged the file that had taken an old name](catch-up-purges-file-that-took-old-name.md)
 - [catch-up-undoes-purge](catch-up-undoes-purge.md)
 - [Confirming a purge erased the replacement](confirming-purge-destroys-replacement.md)
@@ -1283,6 +1418,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A copied segment could bring purged rows back under a receipt](copied-segment-outlives-receipt.md)
 - [A crash left purged metadata in a catalog](crash-leaves-purged-metadata.md)
 - [damaged-manifest-verifies](damaged-manifest-verifies.md)
+- [deleting-purged-mail-retracts-all-new-mail](deleting-purged-mail-retracts-all-new-mail.md)
+- [An edit and a purge waited for a dead directory](edit-waits-for-dead-directory.md)
 - [An export of 0.1.1 granted again if the key lacked `audit`](export-of-011-regrants-without-audit-scope.md)
 - [One full node kept a trail's lost copy from being made again](full-node-blocks-second-copy-of-trail.md)
 - [A feed brought purged text back after the version store went back](going-back-serves-purged-text.md)
@@ -1306,6 +1443,9 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A receipt forgot the backups whose records were lost](purge-receipt-forgets-backups-after-loss.md)
 - [A purge's receipt missed copies that no record named](purge-receipt-misses-dropped-copies.md)
 - [A purge's receipt omitted the import's cache and the slow log](purge-receipt-omits-cache-and-log.md)
+- [purge-receipt-vouches-for-replica-whose-disk-hangs](purge-receipt-vouches-for-replica-whose-disk-hangs.md)
+- [purged-text-lands-after-receipt-when-link-heals](purged-text-lands-after-receipt-when-link-heals.md)
+- [purged-text-stays-behind-failed-write](purged-text-stays-behind-failed-write.md)
 - [Purged text stayed in the blocks of unlinked files](purged-text-stays-on-the-disk.md)
 - [A purged document's old id was called unpurged](receipt-denies-purge-of-old-id.md)
 - [A purge's receipt forgot the first place of an archive that had been copied](receipt-forgets-archives-first-place.md)
@@ -1321,6 +1461,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [The repeat of an applied patch was refused](repeat-of-applied-patch-is-refused.md)
 - [A repeated hold or purge got another answer](repeated-hold-or-purge-answers-differently.md)
 - [A repeated load got other outcomes](repeated-load-answers-differently.md)
+- [reply-serves-subject-of-purged-mail](reply-serves-subject-of-purged-mail.md)
 - [A restored cluster explained a time in which it never served](restored-cluster-explains-time-it-never-served.md)
 - [`shard retire` discarded the only copy of an audit trail](shard-retire-drops-only-trail-copy.md)
 - [A gateway with an old `cluster.json` declared a new one's trail lost](stale-gateway-declares-trail-lost.md)
@@ -1329,6 +1470,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [`status` didn't say which node had refused a trail's copy](status-omits-which-node-refused-a-trail.md)
 - [`status` passed just after `gateway remove --lost`, with a trail on one node](status-passes-with-one-copy-of-lost-gateways-trail.md)
 - [`status` passed while a trail had one copy](status-passes-with-one-copy-of-trail.md)
+- [trail-stays-on-one-host-after-a-hiccup](trail-stays-on-one-host-after-a-hiccup.md)
 - [An unmounted archive swallowed the audit trail](unmounted-archive-swallows-audit-trail.md)
 - [A purge missed a file that 0.1.2 had rotated into a name, and then lost](upgrade-purge-misses-rotated-file.md)
 - [A purge missed the file that a part had been split off under 0.1.2](upgrade-purge-misses-split.md)
@@ -1353,6 +1495,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Nodes stayed green while the cluster couldn't be seen](console-green-lights-on-unknown-nodes.md)
 - [An incomplete audit download looked complete](console-incomplete-download.md)
 - [The console's list kept a hold that had been released](console-keeps-released-hold-in-list.md)
+- [A result's link in the console opened another file](console-link-opens-another-file.md)
 - [A grant's preview hid its losses](console-preview-hides-losses.md)
 - [The console's preview of a move said that nobody would gain](console-preview-keeps-walls.md)
 - [A release in the console said "nothing was done" after it had lifted a retraction](console-release-is-half-done.md)
@@ -1386,6 +1529,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A replaced host keeps the admin key](replaced-host-keeps-admin-key.md)
 - [A restore into the old bundles revived an ended admin key](restore-into-old-bundles-revives-admin-key.md)
 - [A setting or a rotation on a restored cluster cost it the old one's later puts and grants](setting-or-rotation-costs-later-puts.md)
+- [Two folders with like names closed a share](two-alike-folders-close-the-whole-share.md)
 
 ## Tests and checks
 

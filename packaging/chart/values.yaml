@@ -3,7 +3,7 @@
 # The output of picket bundle --format values sets this. Don't write it by hand.
 cluster: {}
 
-# Required, such as registry.example.com/picket:0.4.0.
+# Required, such as registry.example.com/picket:0.4.1.
 image: ""
 imagePullSecrets: []
 
