@@ -95,14 +95,15 @@ def count(bugs: list[Issue]) -> str:
 
 
 def summary(bugs: list[Issue], limits: list[Issue]) -> str:
-    worst = f" The worst is {bugs[0].heading}: {bugs[0].text}" if bugs else ""
+    worst = f" The worst: {bugs[0].heading}. {bugs[0].text}" if bugs else ""
     beyond = f", and the {len(limits)} cases that no system can mend" if limits else ""
     return f"{count(bugs)}{worst} [KNOWN_ISSUES.md](KNOWN_ISSUES.md) has the list{beyond}."
 
 
 def severity(bug: Issue) -> tuple[int, int]:
     rated: list[str] = NOTES.get(bug.harm, [])
-    return list(HARMS).index(bug.harm), rated.index(bug.name) if bug.name in rated else -1
+    unrated = -1 if bug.heading.startswith("[") else len(rated)  # one without a script comes last
+    return list(HARMS).index(bug.harm), rated.index(bug.name) if bug.name in rated else unrated
 
 
 def without_stale_notes(names: set[str]) -> str:

@@ -34,7 +34,7 @@ unreadable = [
     "-e",
     "inject=read,pread64:error=EIO",
 ]
-for start in range(1, 4):
+for _ in range(3):
     process = subprocess.Popen(
         [*unreadable, PICKET, "node", "--dir", c.dir, "--name", node], stderr=open(write("log", ""), "w")
     )
@@ -44,5 +44,5 @@ for start in range(1, 4):
         finish(False, f"it runs, and status exits with {c.cli('status', '--wait', '30s', check=False).returncode}")
 finish(
     True,
-    f"{start} starts in a row ended with: {open(os.path.join(ROOT, 'log')).read().strip().splitlines()[-1].replace(ROOT, '')}",
+    f"3 starts in a row ended with: {open(os.path.join(ROOT, 'log')).read().strip().splitlines()[-1].replace(ROOT, '')}",
 )

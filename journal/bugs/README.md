@@ -745,6 +745,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A retraction by selection went by an old id's metadata](retract-where-erases-by-old-ids-metadata.md)
 - [A retracted figure was served at a named neighbour](retracted-figure-at-named-neighbour-is-served.md)
 - [A retracted part was served under an id from before the split](retracted-part-is-served-under-id-before-split.md)
+- [retracted-text-of-a-feeds-file-returns-after-upgrade](retracted-text-of-a-feeds-file-returns-after-upgrade.md)
 - [retraction-misses-moved-from](retraction-misses-moved-from.md)
 - [A retraction missed the old id of a released move](retraction-misses-old-id-after-release.md)
 - [retraction-of-old-id-misses-merged-text](retraction-of-old-id-misses-merged-text.md)
