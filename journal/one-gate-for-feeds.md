@@ -35,6 +35,9 @@ Now a repeat that another export has followed brings no text at all, unless its 
 
 **A second wrong guess.** "A source withdraws no version that another has" let a one-off migration keep every deleted row in service. Only a source that came later may keep one.
 
+**Old ids.** A move with version 2, and then its old id's deletion with version 3 in another batch, is a renumbering that was cut in two. It is also a deletion by a system that knows only the old id.
+The lines are the same. To serve the document leaks in the second story, so Picket retracts it, names it, and `--reinstate` serves it.
+
 **Cost.** 100,000 short rows, one node of each kind on three cores of a busy machine, two runs each, in seconds:
 
 | | before | after |

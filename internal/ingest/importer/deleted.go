@@ -66,8 +66,8 @@ func (d *deletedLines) unknownError() error {
 func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 	oldIDs, lines, moved := &tree.Plan{}, l.input.deleted.byID, map[string]bool{}
 	takers := l.input.takers()
-	var unknown, left []string
-	isCurrent, err := l.deletedSinceMoves(ctx)
+	var unknown, left, reached []string
+	standsFor, err := l.deletedSinceMoves(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +85,9 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		req, known := &picketv1.RetractDocumentsRequest{RequestId: keys.FeedRequestID(l.sourceName(), rand.Text())}, map[string]bool{}
 		for _, doc := range stored.GetDocuments() {
 			id, isServed := doc.GetId(), !doc.GetRetracted() && !doc.GetWithdrawn()
-			moved[id] = (moved[id] || feedmoves.StandingIn(doc).HasEnded()) && !isCurrent[id] || len(takers[id]) > 0
-			isServed = isServed || isCurrent[id]
+			isCurrent := len(standsFor[id]) > 0
+			moved[id] = (moved[id] || feedmoves.StandingIn(doc).HasEnded()) && !isCurrent || len(takers[id]) > 0
+			isServed = isServed || isCurrent
 			switch known[id] = doc.GetVersion() > 0; {
 			case !known[id]:
 				continue
@@ -99,6 +100,7 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 					&picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion(), SourceVersion: lines[id].SourceVersion})
 			default:
 				req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: id})
+				reached = append(reached, standsFor[id]...)
 			}
 			if !isServed {
 				l.report.Unchanged++
@@ -116,6 +118,8 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		}
 	}
 	l.warn("these deleted ids have moved, and their documents are still served under the new ids", left)
+	l.warn("these documents are retracted, since their old ids were deleted after they had moved; if that was only "+
+		"the other half of a move, import their lines with --reinstate", slices.Compact(slices.Sorted(slices.Values(reached))))
 	return oldIDs, l.deleteUnknown(ctx, unknown, takers)
 }
 
@@ -133,9 +137,9 @@ func (in *input) takers() map[string]map[string]bool {
 	return takers
 }
 
-// deletedSinceMoves returns the ended ids whose deletions are about their documents, and are not just the other half of a move.
-// Such a one has a higher source_version than each served id that has all of its text, and the input gives none of those.
-func (l *loader) deletedSinceMoves(ctx context.Context) (map[string]bool, error) {
+// deletedSinceMoves returns the ids in service of each ended id whose deletion is about its document, and is not just the other
+// half of a move. Such a one has a higher source_version than each served id that has all of its text, and the input gives none of those.
+func (l *loader) deletedSinceMoves(ctx context.Context) (map[string][]string, error) {
 	numbered := map[string]bool{}
 	for id, line := range l.input.deleted.byID {
 		if line.SourceVersion != nil {
@@ -148,7 +152,7 @@ func (l *loader) deletedSinceMoves(ctx context.Context) (map[string]bool, error)
 	if err != nil || len(moves) == 0 {
 		return nil, err
 	}
-	isCurrent, isGiven, graph := map[string]bool{}, map[string]bool{}, feedmoves.Graph(feedmoves.NewLoad(nil, records, moves).MovesFrom)
+	standsFor, isGiven, graph := map[string][]string{}, map[string]bool{}, feedmoves.Graph(feedmoves.NewLoad(nil, records, moves).MovesFrom)
 	for _, id := range l.input.ids {
 		isGiven[id] = true
 	}
@@ -156,12 +160,18 @@ func (l *loader) deletedSinceMoves(ctx context.Context) (map[string]bool, error)
 		served := slices.DeleteFunc(graph.StandsFor(id, feedmoves.StandingIn(records[id])), func(a feedmoves.Arrival) bool {
 			return records[a.To] == nil || records[a.To].GetRetracted()
 		})
-		isCurrent[id] = len(served) > 0 && !slices.ContainsFunc(served, func(a feedmoves.Arrival) bool {
+		mayBeHalf := slices.ContainsFunc(served, func(a feedmoves.Arrival) bool {
 			version := records[a.To].SourceVersion
 			return !a.IsWhole || isGiven[a.To] || version == nil || *version >= *l.input.deleted.byID[id].SourceVersion
 		})
+		if mayBeHalf {
+			continue
+		}
+		for _, a := range served {
+			standsFor[id] = append(standsFor[id], a.To)
+		}
 	}
-	return isCurrent, nil
+	return standsFor, nil
 }
 
 // deleteUnknown retracts ids that have no document, if those are allowed, in case their lines are still to come.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,6 +72,41 @@ func TestASyncSucceedsOnceAJoinerHasLeftAgain(t *testing.T) {
 	_, err := s.syncRulesAt(2, importer.SyncOptions{}, withTemp...)
 	require.ErrorAs(t, err, new(*age.Error))
 	require.False(t, s.reads("temp", "a"))
+}
+
+func TestAnEndedRestrictionIsNotPassedOverInSilence(t *testing.T) {
+	for _, row := range list("user:staff0,suspended,true", "doc:a,blocked,user:staff0", "doc:a,level,2") {
+		t.Run(row, func(t *testing.T) {
+			s, staff := newSite(t), append(list("doc:a,viewer,group:staff"), membersOf("staff", 3)...)
+			require.NoError(t, s.putByHand("a", false, "claim"))
+			s.mustSyncRulesAt(1, staff...)
+			s.mustSyncRulesAt(2, append(list(row), staff...)...)
+			_, err := s.syncRulesAt(3, importer.SyncOptions{}, staff...)
+			require.ErrorContains(t, err, "--as-of now")
+			report, err := s.syncRulesAt(3, importer.SyncOptions{AsOf: time.Now()}, staff...)
+			require.NoError(t, err)
+			require.Contains(t, report.Held.String(), strings.Split(row, ",")[0])
+			require.False(t, s.reads("staff0", "a"))
+		})
+	}
+}
+
+func TestTheRowInWhichAnExportIsCutClosesNothing(t *testing.T) {
+	for _, row := range list("doc:a,blocked,user:staff12", "group:rivals,member,user:staff12", "doc:b,viewer_revoked,user:staff12") {
+		t.Run(row, func(t *testing.T) {
+			s, staff := newSite(t), append(list("doc:a,viewer,group:staff", "doc:a,blocked,group:rivals", "doc:b,viewer,user:staff1"), membersOf("staff", 13)...)
+			require.NoError(t, s.putByHand("a", false, "claim"))
+			require.NoError(t, s.putByHand("b", false, "memo"))
+			s.mustSyncRulesAt(1, slices.Concat(staff, list(row, "group:rivals,member,user:zed"), membersOf("temps", 30))...)
+			cut := slices.Concat(list("object,relation,subject", "user:staff2,suspended,true"), staff, list(strings.TrimSuffix(row, "2")))
+			s.writeText("acl.csv", strings.Join(cut, "\n"))
+			_, err := importer.Sync(t.Context(), s, list(s.path("acl.csv")), importer.SyncOptions{Source: "claims"})
+			require.ErrorContains(t, err, "nothing was granted")
+			require.True(t, s.reads("staff1", "a"))
+			require.True(t, s.reads("staff1", "b"))
+			require.False(t, s.reads("staff2", "a"), "the whole rows apply")
+		})
+	}
 }
 
 func TestAnEmptyFileOfPermissionsWithdrawsNoDocument(t *testing.T) {
@@ -156,4 +192,19 @@ func TestALaterDeletionOfAnOldIDReachesItsDocument(t *testing.T) {
 			require.Equal(t, c.isServed, s.live()["new"] != nil)
 		})
 	}
+}
+
+func TestWhatTheDeletionOfAnOldIDRetractsIsListedAndCanBeReinstated(t *testing.T) {
+	s := newSite(t)
+	warnings := s.mustDeliver(batchAt(1, numberedRow("old", 1, "claim")),
+		batchAt(2, `{"id": "new", "source_version": 2, "text": "claim", "moved_from": ["old"], "moved_at": "2026-01-08T02:00:00Z"}`),
+		batchAt(3, `{"id": "old", "source_version": 3, "deleted": true}`))
+	require.Contains(t, warnings, `"new"`)
+	require.Contains(t, warnings, "--reinstate")
+	s.serves()
+	_, err := s.try(importer.Options{Source: "claims", Reinstate: true}, "claims-2.jsonl")
+	require.NoError(t, err)
+	s.serves("new claim")
+	s.mustDeliver(batchAt(4, numberedRow("new", 4, "mended")))
+	s.serves("new mended")
 }

@@ -138,7 +138,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		report.Departures = describeDepartures(s.ownDepartures(files))
 		return report, nil
 	case refusal != nil:
-		return nil, errors.Join(badRows, refusal, errStale(stale), s.closeStated(ctx, files, diff))
+		return nil, errors.Join(badRows, refusal, errStale(stale), s.closeStated(ctx, files, diff, note, load))
 	}
 	switch err := s.giveDepartures(ctx, files); {
 	case err != nil:
@@ -283,10 +283,11 @@ func (s *session) compareRows(
 // errOnlyStated ends a sync whose files lack too much to be believed.
 var errOnlyStated = errors.New("nothing was granted, and no row was removed for its absence")
 
-// closeStated applies the closings that such files state, since no cut can have made those up.
-func (s *session) closeStated(ctx context.Context, files *rules.Set, diff *rules.Diff) error {
+// closeStated applies the closings that such files state in whole rows, since no cut can have made those up.
+func (s *session) closeStated(ctx context.Context, files *rules.Set, diff *rules.Diff, note rules.Note, load age.Load) error {
+	areCut := !load.Complete && (load.LacksEnd || diff.CutShort(note) != nil)
 	s.endsPins, s.complete, s.reclaims, s.authoritative = false, false, false, false
-	if err := s.applyClosings(ctx, files, diff, diff.StatedClosings()); err != nil || s.changed == 0 {
+	if err := s.applyClosings(ctx, files, diff, diff.StatedClosings(areCut)); err != nil || s.changed == 0 {
 		return err
 	}
 	return fmt.Errorf("%w; stated restrictions applied: %d", errOnlyStated, s.changed)

@@ -165,14 +165,18 @@ func TestASyncFollowsItsTableThroughKills(t *testing.T) {
 			s, random := newSite(t), rand.New(rand.NewPCG(seed, 63))
 			table, retracted, walled := map[string]string{"always": rowOf("always")}, map[string]bool{}, map[string]bool{}
 			ids := []string{"a", "b", "c", "d", "e"}
-			sent := map[string]bool{}
+			sent, last, isRepeat := map[string]bool{}, "", false
 			sync := func() error {
 				lines := slices.Sorted(maps.Values(table))
 				report, err := s.pipe(importer.SyncOptions{}, lines...)
-				isRepeat := sent[fmt.Sprint(lines)]
-				if sent[fmt.Sprint(lines)] = true; isRepeat && errors.As(err, new(*age.Error)) {
-					return s.releaseHeld(report, err, lines...)
+				if export := fmt.Sprint(lines); export != last { // a retry is no repeat: another export must have come between
+					isRepeat, last = sent[export], export
+					sent[export] = true
 				}
+				if isRepeat && errors.As(err, new(*age.Error)) {
+					err = s.releaseHeld(report, err, lines...)
+				}
+				isRepeat = isRepeat && err != nil
 				return err
 			}
 			for step := range 30 {

@@ -124,6 +124,9 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 		if isRow {
 			until, err = t.parseEnd(rule, cells)
 		}
+		if end.unended = (Rule{}); end.unterminated && isRow && err == nil {
+			end.unended = rule
+		}
 		end.openUntil = end.unterminated && isRow && err == nil && t.mayLackEnd(rule, cells)
 		if end.unreadable = err != nil; end.unreadable {
 			lastCell, end.damaged, err = "", true, skip(t.badRow(at.Wrap(err), cells))

@@ -25,6 +25,8 @@ type fileEnd struct {
 	tail []Rule
 	// unterminated says that the last line has no line end.
 	unterminated bool
+	// unended is the row on that line, if it has one. Unlike last, it may be a revocation or an end.
+	unended Rule
 	// unreadable says that the last line is a bad row, which comes after last.
 	unreadable bool
 	// damaged says that any row is bad.
@@ -57,6 +59,13 @@ func (e *fileEnd) count(r Rule) {
 }
 
 func lastRows(rows []Rule, n int) []Rule { return rows[max(0, len(rows)-n):] }
+
+// endsMidRowIn reports whether a rule comes from a file's last row, and that has no line end.
+func (s *Set) endsMidRowIn(r Rule) bool {
+	return slices.ContainsFunc(s.ends, func(end fileEnd) bool {
+		return r.slot() == end.unended.slot() || r.Relation.isEnd() && r.grant().slot() == end.unended.slot()
+	})
+}
 
 // CutShort returns an error if one of the wanted files seems to have lost its end. That takes
 // rows to be missing, since people and some programs end a whole file without a line end too.

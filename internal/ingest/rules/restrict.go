@@ -46,10 +46,10 @@ func (d *Diff) Restrictions() []Step { return d.restrictions(true) }
 // has no grants yet: that would open access once the place got one.
 func (d *Diff) Closings() []Step { return d.restrictions(false) }
 
-// StatedClosings is Closings without the steps that rest on a row's absence.
-func (d *Diff) StatedClosings() []Step {
+// StatedClosings is Closings without the steps that rest on a row's absence or, if the files are cut, on a row that has no line end.
+func (d *Diff) StatedClosings(areCut bool) []Step {
 	stated := *d
-	_, stated.Steps = split(d.Steps, func(s Step) bool { return s.Missing })
+	_, stated.Steps = split(d.Steps, func(s Step) bool { return s.Missing || areCut && d.wanted.endsMidRowIn(s.Rule) })
 	stated.claims = nil
 	return stated.Closings()
 }

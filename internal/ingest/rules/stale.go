@@ -83,7 +83,9 @@ func (d *Diff) Repeats(file string) bool {
 func (d *Diff) OnlyRemoves() bool {
 	isUnlisted := func(s Step) bool {
 		wish, _ := d.current.wish(s.Rule, d.source)
-		return !s.Remove && wish.Reason == 0
+		member, _ := s.entering()
+		isApplied := s.Remove && (member != "" || d.closes(s)) // the removal of a restriction is no closing
+		return !isApplied && wish.Reason == 0
 	}
 	return d.Repeats("") && !slices.ContainsFunc(d.Steps, isUnlisted)
 }
