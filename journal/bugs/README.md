@@ -227,6 +227,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [cut-before-repeated-last-row-ends-pin](cut-before-repeated-last-row-ends-pin.md)
 - [A cut beside seven honest leavers ended a pin](cut-beside-seven-leavers-ends-pin.md)
 - [cut-copy-of-older-export-regrants](cut-copy-of-older-export-regrants.md)
+- [cut-export-walls-the-wrong-user-for-good](cut-export-walls-the-wrong-user-for-good.md)
 - [cut-first-sync-after-import-ends-pin](cut-first-sync-after-import-ends-pin.md)
 - [cut-level-opens-document](cut-level-opens-document.md)
 - [cut-name-grants-another-user](cut-name-grants-another-user.md)
@@ -251,6 +252,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [empty-items-take-gigabytes](empty-items-take-gigabytes.md)
 - [An ended admin key granted access during a hold](ended-admin-key-grants-during-hold.md)
 - [Ended member reads what leaves private folder](ended-member-reads-what-leaves-private-folder.md)
+- [ended-suspension-is-never-listed-and-sync-says-in-step](ended-suspension-is-never-listed-and-sync-says-in-step.md)
 - [A document that expired before its grant was shown](expired-then-granted-is-shown.md)
 - [An export after a catch-up dropped a folder's wall](export-after-catch-up-drops-folders-wall.md)
 - [Export drops ends and revocations without a grant](export-drops-ends-and-revocations-without-a-grant.md)
@@ -544,6 +546,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A deleted letter closed the next customer's](deleted-letter-closes-next-customers.md)
 - [A deleted old edition closes the current one](deleted-old-edition-closes-current-one.md)
 - [deleted-unknown-old-id-retracts-its-successor](deleted-unknown-old-id-retracts-its-successor.md)
+- [deletion-in-the-next-batch-retracts-a-renumbered-claim](deletion-in-the-next-batch-retracts-a-renumbered-claim.md)
 - [deletion-of-an-old-id-leaves-its-document-served](deletion-of-an-old-id-leaves-its-document-served.md)
 - [A draft that was moved over the last edition was hidden](draft-moved-over-old-edition-is-hidden.md)
 - [An earlier expiry with the same source_version was dropped](earlier-expiry-of-same-source-version-is-dropped.md)
