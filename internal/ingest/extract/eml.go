@@ -117,7 +117,7 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, depth int) error
 	case strings.HasSuffix(kind, "-signature"), strings.HasPrefix(kind, "image/") && !isAttached(part) && part.Header.Has("Content-Id"):
 		return nil // a logo, mostly
 	case kind == "message/rfc822", kind == "message/global", strings.HasSuffix(strings.ToLower(name), ".eml"):
-		d := b.decode(part, false, "")
+		d := decode(part)
 		if a.Name, a.Err = cmp.Or(headerText(name), "message.eml"), d.err; d.err == nil {
 			a.Message, a.Err = b.readEML(d.data, depth+1)
 		}
@@ -125,8 +125,12 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, depth int) error
 			return a.Err
 		}
 	default:
-		d := b.decode(part, strings.HasPrefix(kind, "text/"), parameters["charset"])
-		if !isAttached(part) && name == "" && (kind == "text/html" || kind == "text/plain") {
+		d, label := decode(part), strings.ToLower(parameters["charset"])
+		isBody := !isAttached(part) && name == "" && (kind == "text/html" || kind == "text/plain")
+		if d.err == nil && strings.HasPrefix(kind, "text/") && (isBody || !b.keepsBytes(a.Name, d.data, label)) {
+			d.data, d.unknownCharset = b.toUTF8(d.data, label)
+		}
+		if isBody {
 			return b.readBody(m, d, kind, parameters)
 		}
 		a.Data, a.Err = d.data, d.err

@@ -9,18 +9,20 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/emersion/go-message"
 	"github.com/emersion/go-message/charset"
+	"github.com/emersion/go-message/textproto"
 	"golang.org/x/text/encoding/charmap"
 )
 
 // The library's decoders keep to the letter of the standards, and mail programs don't. These read a part as those show it.
 
-// A decoded is the content of a part. A text's is UTF-8, unless unknownCharset is set.
+// A decoded is the content of a part. A body's is UTF-8, unless unknownCharset is set.
 type decoded struct {
 	data []byte
 	// err says that it has none.
@@ -31,22 +33,20 @@ type decoded struct {
 
 var errUnknownEncoding = errors.New("its encoding is unknown")
 
-func (b *partBudget) decode(part *message.Entity, isText bool, label string) (d decoded) {
+func decode(part *message.Entity) (d decoded) {
+	_, isBounded := part.Body.(*textproto.Part) // which fails if it lacks its boundary
 	d.data, d.err = io.ReadAll(part.Body)
 	switch encoding := strings.ToLower(strings.TrimSpace(part.Header.Get("Content-Transfer-Encoding"))); {
 	case d.err != nil:
 	case encoding == "quoted-printable":
 		d.data = fromQuotedPrintable(d.data)
 	case encoding == "base64":
-		d.data, d.hasFooter, d.err = fromBase64(d.data)
+		d.data, d.hasFooter, d.err = fromBase64(d.data, isBounded)
 	case encoding != "" && encoding != "7bit" && encoding != "8bit" && encoding != "binary":
 		return decoded{err: fmt.Errorf("%w: %.20q", errUnknownEncoding, encoding)}
 	}
 	if d.err != nil {
 		return decoded{err: fmt.Errorf("it is damaged or cut short: %w", d.err)}
-	}
-	if isText {
-		d.data, d.unknownCharset = b.toUTF8(d.data, strings.ToLower(label))
 	}
 	return d
 }
@@ -74,7 +74,8 @@ func fromQuotedPrintable(data []byte) []byte {
 }
 
 // fromBase64 needs no padding, and allows it on every line. What is no base 64 is a footer if the data has plainly ended, and otherwise damage.
-func fromBase64(data []byte) (out []byte, hasFooter bool, err error) {
+// A group that is followed by neither padding, a line end nor a boundary has been cut.
+func fromBase64(data []byte, isBounded bool) (out []byte, hasFooter bool, err error) {
 	var block []byte
 	flush := func() error {
 		out, err = base64.RawStdEncoding.AppendDecode(out, block)
@@ -100,6 +101,9 @@ func fromBase64(data []byte) (out []byte, hasFooter bool, err error) {
 			return nil, false, err
 		}
 	}
+	if len(block)%4 != 0 && !isBounded && !hasFooter && !bytes.HasSuffix(data, []byte("\n")) {
+		return nil, false, io.ErrUnexpectedEOF
+	}
 	err = flush()
 	return out, hasFooter, err
 }
@@ -110,6 +114,20 @@ func isNoBase64(r rune) bool {
 
 // western matches the labels that programs give a text without looking at it.
 var western = regexp.MustCompile(`^(?:(?:us-)?ascii|iso[-_]?8859[-_]?1|latin-?1|l1|(?:windows-|cp)1252)$`)
+
+// webPage matches the name of one.
+var webPage = regexp.MustCompile(`(?i)\.x?html?$`)
+
+// keepsBytes reports whether an attached file says better what it is than a label that its sender may have given to anything.
+func (b *partBudget) keepsBytes(name string, data []byte, label string) bool {
+	isWestern := western.MatchString(label)
+	if !isWestern && label != "" && label != "utf-8" {
+		return false
+	}
+	hasSignature := slices.ContainsFunc([]string{"\xff\xfe", "\xfe\xff", "%PDF-"}, func(s string) bool { return bytes.HasPrefix(data, []byte(s)) })
+	isDeclared := webPage.MatchString(name) && !utf8.Valid(data) && declaredEncoding(data) != ""
+	return (hasSignature || isDeclared || bytes.IndexByte(data, 0) >= 0) && (!isWestern || b.mends())
+}
 
 // toUTF8 goes by a text's bytes where they contradict its label.
 func (b *partBudget) toUTF8(data []byte, label string) ([]byte, error) {
@@ -125,7 +143,7 @@ func (b *partBudget) toUTF8(data []byte, label string) ([]byte, error) {
 		return data, nil
 	case isWestern && !strings.HasSuffix(label, "1252") && b.mends():
 		label = "windows-1252"
-	case label == "" || label == "utf-8":
+	case label == "" || label == "utf-8" || label == "us-ascii":
 		return data, nil
 	}
 	text, err := charset.Reader(label, bytes.NewReader(data))

@@ -74,10 +74,12 @@ func (b *partBudget) addBody(m *Message, text Text, err error) error {
 
 func htmlBody(page []byte) (Text, error) { return HTML(page, func(string) []byte { return nil }) }
 
-// A line may begin with "greater than", unless its message quotes words with no space after the mark.
+// A line may begin with "greater than", unless its message quotes words with no space after the mark,
+// or the line before says who wrote it.
 var (
-	comparison = regexp.MustCompile(`^>(?:= ?)?[-+]?(?:\p{Sc} ?)?\.?\d`)
-	tightQuote = regexp.MustCompile(`(?m)^>+\pL`)
+	comparison  = regexp.MustCompile(`^>(?:= ?)?[-+]?(?:\p{Sc} ?)?\.?\d`)
+	tightQuote  = regexp.MustCompile(`(?m)^(?:> ?)*>\pL`)
+	attribution = regexp.MustCompile(`(?i)\b(?:wrote|writes|schrieb|schreef|skrev|a écrit|escribió|escreveu|ha scritto)(?:\s.*)?:$`)
 )
 
 // plainBody drops the marks of quotation, so that a quoted sentence is the sentence that it quotes. In flowed text (RFC 3676),
@@ -85,14 +87,21 @@ var (
 func plainBody(text string, isFlowed, dropsSpace bool) (Text, error) {
 	b, first, lastDepth := &builder{}, 0, 0
 	mayCompare := !isFlowed && !tightQuote.MatchString(text)
+	var lead string // the last line with any text
+	leadDepth := 0
 	for line := range strings.Lines(text) {
 		line = strings.TrimRight(line, "\r\n")
 		depth := 0
 		for rest, isQuoted := strings.CutPrefix(line, ">"); isQuoted; rest, isQuoted = strings.CutPrefix(line, ">") {
 			if mayCompare && comparison.MatchString(line) {
-				break
+				if mayCompare = depth != leadDepth || !attribution.MatchString(lead); mayCompare {
+					break
+				}
 			}
 			line, depth = strings.TrimPrefix(rest, " "), depth+1
+		}
+		if words := strings.TrimSpace(line); words != "" {
+			lead, leadDepth = words, depth
 		}
 		if depth != lastDepth { // so that a quotation which is held back takes nothing of the reply with it
 			b.endSection(first, strconv.Itoa(lastDepth))

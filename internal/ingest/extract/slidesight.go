@@ -212,10 +212,16 @@ func (s runStyle) worded(text string, before rune) string {
 			return r
 		}, text)
 	}
-	switch height, _ := strconv.ParseFloat(strings.TrimSuffix(s.attribute("baseline"), "%"), 64); {
-	case height > 0:
+	const leastShift = 10 // percent; less only aligns a run with its neighbours
+	baseline, isPercent := strings.CutSuffix(s.attribute("baseline"), "%")
+	height, _ := strconv.ParseFloat(baseline, 64) // none is 0
+	if !isPercent {
+		height /= 1000
+	}
+	switch {
+	case height >= leastShift:
 		return raised(text, before)
-	case height < 0:
+	case height <= -leastShift:
 		return lowered(text, before)
 	}
 	return text

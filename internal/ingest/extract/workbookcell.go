@@ -3,6 +3,7 @@ package extract
 import (
 	"cmp"
 	"errors"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -164,6 +165,11 @@ func (l *sheetLayout) endCell() {
 	if l.cell = (openCell{}); c.style.format == nil {
 		return
 	}
+	if n, err := strconv.ParseFloat(strings.TrimSpace(c.value), 64); err == nil && (c.kind == "" || c.kind == "n") {
+		l.figures = append(l.figures, figure{c.at, n})
+	} else if c.kind == "d" { // a date, as text
+		l.figures = append(l.figures, figure{c.at, math.MaxInt16})
+	}
 	if a, isAmended := l.amendmentOf(c); isAmended {
 		l.amended[c.at] = a
 	}
@@ -206,21 +212,46 @@ func (l *sheetLayout) amendmentOf(c openCell) (_ amendment, isAmended bool) {
 
 // A conditionalRange is the last conditional format that has been read. No rule is worked out: a cell that one may hide becomes a gap.
 type conditionalRange struct {
+	// mayHide holds whatever a cell's value is. Whether one of the formats hides it, depends on that.
 	isOpen, mayHide bool
+	formats         []*numberFormat
 	cells           string
 }
 
-// hidesValues takes a tag of a differential format or of a rule.
-func hidesValues(tag *element) bool {
+// read takes a tag of a differential format or of a rule.
+func (c *conditionalRange) read(tag *element) {
 	switch tag.name() {
 	case "strike":
-		return tag.isOn()
+		c.mayHide = c.mayHide || tag.isOn()
 	case "numFmt":
-		return tag.attribute("formatCode") != "" && parseFormat(tag.attribute("formatCode")).hidesAny()
+		if code := tag.attribute("formatCode"); code != "" {
+			if f := parseFormat(code); f.isPicky || f.hidesText() {
+				c.formats = append(c.formats, f)
+			}
+		}
 	case "iconSet", "dataBar":
-		return isFalse(tag.attribute("showValue"))
+		c.mayHide = c.mayHide || isFalse(tag.attribute("showValue"))
+	default:
+		for _, child := range tag.Children {
+			c.read(child)
+		}
 	}
-	return slices.ContainsFunc(tag.Children, hidesValues)
+}
+
+// A figure is a cell's number. It is kept for the conditional formats, which come after all cells.
+type figure struct {
+	at    [2]int
+	value float64
+}
+
+// isHiddenBy reports whether one of some formats hides a cell's value.
+func (l *sheetLayout) isHiddenBy(formats []*numberFormat, at [2]int) bool {
+	for _, f := range l.figures { // few sheets need them by place
+		l.figureAt[f.at] = f.value
+	}
+	l.figures = nil
+	n, isNumber := l.figureAt[at]
+	return slices.ContainsFunc(formats, func(f *numberFormat) bool { return isNumber && f.hides(n) || !isNumber && f.hidesText() })
 }
 
 // readConditional takes a tag within a conditional format. Newer ones have their own styles, and name their cells last.
@@ -228,12 +259,13 @@ func (l *sheetLayout) readConditional(tag *element) {
 	c := &l.conditional
 	switch tag.name() {
 	case "cfRule":
-		style, err := strconv.Atoi(tag.attribute("dxfId"))
-		c.mayHide = c.mayHide || err == nil && style >= 0 && style < len(l.ruleStyles) && hidesValues(l.ruleStyles[style])
+		if style, err := strconv.Atoi(tag.attribute("dxfId")); err == nil && style >= 0 && style < len(l.ruleStyles) {
+			c.read(l.ruleStyles[style])
+		}
 	case "sqref":
 		c.cells = tag.Text
 	default:
-		c.mayHide = c.mayHide || hidesValues(tag)
+		c.read(tag)
 	}
 }
 
@@ -241,7 +273,7 @@ var cellName = regexp.MustCompile(`^\$?([A-Za-z]*)\$?(\d*)$`)
 
 func (l *sheetLayout) endConditional() error {
 	c := l.conditional
-	if l.conditional = (conditionalRange{}); !c.mayHide {
+	if l.conditional = (conditionalRange{}); !c.mayHide && len(c.formats) == 0 {
 		return nil
 	}
 	for cells := range strings.FieldsSeq(c.cells) {
@@ -249,12 +281,14 @@ func (l *sheetLayout) endConditional() error {
 		left, top, noStart := cornerOf(from, 1, 1)
 		right, bottom, noEnd := cornerOf(cmp.Or(to, from), l.lastColumn, l.lastRow)
 		right, bottom = min(right, l.lastColumn), min(bottom, l.lastRow)
-		if err := errors.Join(noStart, noEnd, l.count(max(0, right-left+1)*max(0, bottom-top+1))); err != nil {
+		if err := errors.Join(noStart, noEnd, l.count(max(0, right-left+1)*max(0, bottom-top+1)*max(1, len(c.formats)))); err != nil {
 			return err
 		}
 		for row := top; row <= bottom; row++ {
 			for column := left; column <= right; column++ {
-				l.mayHide[[2]int{row, column}] = true
+				if at := [2]int{row, column}; c.mayHide || l.isHiddenBy(c.formats, at) {
+					l.mayHide[at] = true
+				}
 			}
 		}
 	}

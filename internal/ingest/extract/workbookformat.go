@@ -27,6 +27,8 @@ type formatSection struct {
 	code, signs string
 	// words is parted where a text goes.
 	words []string
+	// lead is what the words have before the first sign.
+	lead string
 	// relation is "" if there is no condition.
 	relation string
 	bound    float64
@@ -81,20 +83,22 @@ func (s *formatSection) add(token string) {
 	case token[0] == '[' && !elapsedTime.MatchString(token):
 	case token == "?" && strings.HasSuffix(*last, "-") && s.signs == "": // it only pads the dash that accountants write for 0
 	case len(token) > 1 && token[0] < 0x80, strings.ContainsAny(token, "0#?%yYmMdDhHsSeE"), s.signs != "" && strings.ContainsAny(token, ",/"), token == ".":
+		if s.signs == "" {
+			s.lead = *last
+		}
 		s.signs += token
 	default:
 		*last += token
 	}
 }
 
-// hidesAny reports whether some value isn't shown as itself.
-func (f *numberFormat) hidesAny() bool {
-	for _, s := range f.numbers {
-		if s.signs == "" {
-			return true
-		}
+// hides reports whether a number isn't shown as itself. A dash is how accountants write 0.
+func (f *numberFormat) hides(n float64) bool {
+	if len(f.numbers) == 0 {
+		return false
 	}
-	return f.hidesText()
+	s, _ := f.sectionFor(n)
+	return s == nil || s.signs == "" && (n != 0 || strings.TrimSpace(s.words[0]) != "-")
 }
 
 func (f *numberFormat) hidesText() bool { return f.text != nil && len(f.text.words) == 1 }
@@ -215,6 +219,18 @@ func (w *numberWriter) ofNumber(n float64, f *numberFormat) (text string, isOwn 
 		return gap, true
 	} else if s.signs == "" && f.isPicky {
 		return strings.Join(s.words, ""), true
+	}
+	if words := strings.Join(s.words, ""); strings.EqualFold(s.signs, "General") { // the library drops the words around it
+		sign := ""
+		if n < 0 && (!hasOwnSign || strings.TrimSpace(words) == "") {
+			sign = "-"
+		}
+		if words == "" && !f.isPicky {
+			return "", false
+		} else if text = w.write(math.Abs(n), "General"); text == gap {
+			return gap, true
+		}
+		return sign + strings.TrimLeft(s.lead, " ") + text + strings.TrimPrefix(words, s.lead), true
 	}
 	isHalfway := s.isHalfway(n)
 	if !isHalfway && !f.isPicky && (n != 0 || len(f.numbers) < 3) {

@@ -153,6 +153,8 @@ type sheetLayout struct {
 	unshown          map[[2]int]truth
 	covered, mayHide map[[2]int]bool
 	amended          map[[2]int]amendment
+	figures          []figure
+	figureAt         map[[2]int]float64
 
 	lastRow, lastColumn, drawings int
 	// column is the last that has been read in its row.
@@ -164,7 +166,7 @@ type sheetLayout struct {
 func (m *cellMarks) readLayout(f *wordFile, name string) (*sheetLayout, error) {
 	l := &sheetLayout{
 		cellMarks: m, hiddenRows: map[int]bool{}, hiddenColumns: map[int]bool{}, unshown: map[[2]int]truth{},
-		covered: map[[2]int]bool{}, mayHide: map[[2]int]bool{}, amended: map[[2]int]amendment{},
+		covered: map[[2]int]bool{}, mayHide: map[[2]int]bool{}, amended: map[[2]int]amendment{}, figureAt: map[[2]int]float64{},
 	}
 	if err := f.eachTag(name, l.readTag); err != nil {
 		return nil, err

@@ -21,6 +21,9 @@ func TestAMessageIsReadAsMailProgramsShowIt(t *testing.T) {
 	saved := func(inner string) string {
 		return mixed("Content-Disposition: attachment; filename=a.eml\nContent-Transfer-Encoding: base64", base64.StdEncoding.EncodeToString([]byte(inner)))
 	}
+	mislabelled := func(name, data string) string {
+		return mixed("Content-Type: text/plain; charset=us-ascii; name="+name+"\nContent-Transfer-Encoding: base64", base64.StdEncoding.EncodeToString([]byte(data)))
+	}
 	const inner, innerText = "From: b@example.com\nBcc: SECRET@example.com\n\nIt leaks.", "See this.\n\nMessage from b@example.com\n\nIt leaks."
 	for name, c := range map[string]struct {
 		rest, want string
@@ -40,6 +43,15 @@ func TestAMessageIsReadAsMailProgramsShowIt(t *testing.T) {
 		"Japanese, unlabelled":      {rest: "\n\x1b$B9??e\x1b(B", want: "洪水"},
 		"greater than":              {rest: "\n<5: Ana\n>5: Ben\n>=50: Cleo\n\n> 7 is quoted", want: "<5: Ana\n>5: Ben\n>=50: Cleo\n\n7 is quoted"},
 		"quoted tightly":            {rest: "\n>We pay\n>5,000 pounds.", want: "We pay\n5,000 pounds."},
+		"a quoted figure":           {rest: "\nBen wrote:\n\n>5,000 it is.\n\nNo.\n\n>6,000 then.", want: "Ben wrote:\n\n5,000 it is.\n\nNo.\n\n6,000 then."},
+		"an inner quoted figure":    {rest: "\n> Am 2. März schrieb Ben:\n> >2019 was wet.", want: "Am 2. März schrieb Ben:\n\n2019 was wet."},
+		"an inner tight quotation":  {rest: "\n> >It rained in\n> >2019 too.", want: "It rained in\n2019 too."},
+		"a quoted greater than":     {rest: "\nBen wrote:\n> >5: Ana", want: "Ben wrote:\n\n>5: Ana"},
+		"no padding in a part":      {rest: mixed("Content-Type: text/plain\nContent-Transfer-Encoding: base64", "SXQgbGVha3MuLg"), want: "See this.\n\nIt leaks.."},
+		"a workbook as ASCII":       {rest: mislabelled("a.xlsx", string(book{rows: number("9")}.bytes(t))), want: "See this.\n\nA | 9 | Z"},
+		"UTF-16 as ASCII":           {rest: mislabelled("a.txt", "\xff\xfeH\x00i\x00"), want: "See this.\n\nHi"},
+		"a page as ASCII":           {rest: mislabelled("a.html", "<meta charset=windows-1251><p>\xc4\xe0"), want: "See this.\n\nДа"},
+		"Latin-1 as ASCII":          {rest: mislabelled("a.txt", "Zo\xeb"), want: "See this.\n\nZoë"},
 		"a name in Latin-1":         {rest: mixed("Content-Disposition: attachment; filename*0*=iso-8859-1''Sch%E4; filename*1*=den.txt", "Hail"), want: "See this.\n\nHail"},
 		"a signed attachment":       {rest: mixed("Content-Type: application/pkcs7-mime; name=a.p7m", "x"), want: "See this.", isDoubted: true},
 	} {
@@ -51,6 +63,8 @@ func TestAMessageIsReadAsMailProgramsShowIt(t *testing.T) {
 	}
 	_, err := readBytes(t, "a.eml", []byte("Subject: S\n"+typed("text/plain", "base64", "SXQgbGVha3Mu\nSXQg\x00GVha3Mu\nSXQgbGVha3Mu\n")))
 	require.ErrorContains(t, err, "damaged")
+	_, err = readBytes(t, "a.eml", []byte("Subject: S\n"+typed("text/plain", "base64", "SXQgbGVha3Mu\nSXQgbG")))
+	require.ErrorContains(t, err, "cut short")
 }
 
 func TestTheHeadersOfAMessage(t *testing.T) {
@@ -75,13 +89,14 @@ func TestTheHeadersOfAMessage(t *testing.T) {
 
 func TestAWalkPassesOverRecycleBins(t *testing.T) {
 	dir := t.TempDir()
-	for _, folder := range []string{"$RECYCLE.BIN/S-1-5-21", "$Recycle.Bin", "#recycle", "a/@Recycle", "lost+found", "#snapshot/monday", "recycling"} {
+	for _, folder := range []string{"$RECYCLE.BIN/S-1-5-21", "$Recycle.Bin", "#recycle", "a/@Recycle", "lost+found", "#snapshot/monday", "RECYCLER/S-1-5-21-7", "a/Recycler/S-1-5-18", "a/Recycler/2026", "recycling"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(dir, folder), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(dir, folder, "letter.txt"), []byte("A letter."), 0o600))
 	}
 	files, others, err := NewReader(t.Context(), ReaderOptions{}).Walk(dir)
 	require.NoError(t, err)
 	require.Empty(t, others)
-	require.Len(t, files, 1)
-	require.Equal(t, filepath.Join(dir, "recycling/letter.txt"), files[0].Path)
+	require.Len(t, files, 2)
+	require.Equal(t, filepath.Join(dir, "a/Recycler/2026/letter.txt"), files[0].Path)
+	require.Equal(t, filepath.Join(dir, "recycling/letter.txt"), files[1].Path)
 }

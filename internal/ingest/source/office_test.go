@@ -79,6 +79,7 @@ func textOf(c Content) string {
 func TestACellIsReadAsItIsShown(t *testing.T) {
 	const scaled, result = `[>=1000000]0.0,,"M";[>=1000]0.0,"k";0`, `<c s="1" t="str"><f>X1</f><v>SECRET</v></c>`
 	const shared, noted = `<c s="1" t="s"><v>0</v></c>`, `<r><t>$5,000</t></r><r><rPr><vertAlign val="superscript"/></rPr><t>1</t></r>`
+	const dashed = `<numFmt formatCode="_(* #,##0.00_);_(* (#,##0.00);_(* &quot;-&quot;??_);_(@_)"/>`
 	rule := func(cells, rule string) string {
 		return `<conditionalFormatting sqref="` + cells + `"><cfRule type="expression" ` + rule + `</cfRule></conditionalFormatting>`
 	}
@@ -98,6 +99,11 @@ func TestACellIsReadAsItIsShown(t *testing.T) {
 		"an accountant's debt":      {book{rows: number("-1234.5"), format: "id 43"}, "(1,234.50)"},
 		"a hidden loss":             {book{rows: number("-77"), format: "0;;0"}, ""},
 		"a hidden zero":             {book{rows: number("0"), format: "0;-0;;@"}, ""},
+		"a sign before General":     {book{rows: number("-3"), format: "General;-General;"}, "-3"},
+		"General in brackets":       {book{rows: number("-3.5"), format: "General;(General);"}, "(3.5)"},
+		"General in red":            {book{rows: number("-3"), format: "General;[Red]General;"}, "-3"},
+		"a word after General":      {book{rows: number("14"), format: `General" days"`}, "14 days"},
+		"words around General":      {book{rows: number("-14"), format: `"$"General" net"`}, "-$14 net"},
 		"half a cent":               {book{rows: number("2.175"), format: "#,##0.00"}, "2.18"},
 		"half a cent, in binary":    {book{rows: number("-1.0049999999999999"), format: "id 4"}, "-1.01"},
 		"half a percent":            {book{rows: number("0.285"), format: "id 9"}, "29%"},
@@ -118,6 +124,11 @@ func TestACellIsReadAsItIsShown(t *testing.T) {
 		"a correction":              {book{rows: between(shared), shared: `<r><t>5,000</t></r><r><rPr/><t> 7,500</t></r>`, font: "<strike/>"}, "[…]"},
 		"a struck style":            {book{rows: between(shared), shared: `<t>5,000</t>`, font: "<strike/>"}, ""},
 		"a hiding rule":             {book{rows: number("77"), after: rule("B1", `dxfId="0">`), ruleStyle: `<numFmt formatCode=";;;"/>`}, "[…]"},
+		"an accountant's rule":      {book{rows: number("77"), after: rule("A1:C1", `dxfId="0">`), ruleStyle: dashed}, "77"},
+		"its zero":                  {book{rows: number("0"), after: rule("A1:C1", `dxfId="0">`), ruleStyle: dashed}, "0"},
+		"a rule for other values":   {book{rows: number("77"), after: rule("A1:C1", `dxfId="0">`), ruleStyle: `<numFmt formatCode="0;;;@"/>`}, "77"},
+		"a rule for this value":     {book{rows: number("-77"), after: rule("A1:C1", `dxfId="0">`), ruleStyle: `<numFmt formatCode="0;\-;;@"/>`}, "[…]"},
+		"a rule that hides text":    {book{rows: between(result), after: rule("B1", `dxfId="0">`), ruleStyle: `<numFmt formatCode="0;0;0;"/>`}, "[…]"},
 		"a striking rule":           {book{rows: number("77"), after: rule("D9 B:B", `dxfId="0">`), ruleStyle: `<font><strike/></font>`}, "[…]"},
 		"a colouring rule":          {book{rows: number("77"), after: rule("A1:C1", `dxfId="0">`), ruleStyle: `<font><strike val="0"/><b/></font>`}, "77"},
 		"only icons":                {book{rows: number("77"), after: rule("B1:B1048576", `><iconSet showValue="0"/>`)}, "[…]"},
@@ -192,6 +203,8 @@ func TestASlideIsReadByWhatItsShapesAndRunsInherit(t *testing.T) {
 		"not struck after all":     {shapes: shape("", "", struck, run("Text", `<rPr strike="noStrike"/>`)), want: "Text"},
 		"at another level":         {shapes: shape("", "", struck, `<pPr lvl="1"/>`+text), want: "Text"},
 		"a note's mark":            {shapes: shape("", "", "", run("$5,000", "")+run("1", `<rPr baseline="30000"/>`)), want: "$5,000¹"},
+		"a nudged figure":          {shapes: shape("", "", "", run("5,000", `<rPr baseline="2000"/>`)+run(".25", `<rPr baseline="-2%"/>`)), want: "5,000.25"},
+		"a mark, in percent":       {shapes: shape("", "", "", run("$5,000", "")+run("1", `<rPr baseline="30%"/>`)), want: "$5,000¹"},
 		"a subscript":              {shapes: shape("", "", "", run("101", "")+run("2", `<rPr baseline="-25000"/>`)), want: "101₂"},
 		"micrograms":               {shapes: shape("", "", "", run("50 ", "")+run("m", `<rPr><latin typeface="Symbol"/></rPr>`)+run("g", "")), want: "50 μg"},
 		"a tick":                   {shapes: shape("", "", "", run("Paid \uf0fc", `<rPr><sym typeface="Wingdings"/></rPr>`)), want: "Paid ✓"},

@@ -62,12 +62,15 @@ func IsText(name string) bool {
 
 // systemFolders are where Windows, file servers and file systems keep deleted files, snapshots and what they have recovered.
 var systemFolders = []string{
-	"$recycle.bin", "recycler", "#recycle", "@recycle", "network trash folder", "system volume information", "lost+found",
+	"$recycle.bin", "#recycle", "@recycle", "network trash folder", "system volume information", "lost+found",
 	"#snapshot", "~snapshot", "@recently-snapshot", "@eadir", "dfsrprivate",
 }
 
-// IsSystemFolder goes by a folder's name.
-func IsSystemFolder(name string) bool { return slices.Contains(systemFolders, strings.ToLower(name)) }
+// isSystemFolder takes a path. "Recycler" is also a plain word, so there only the users' bins count, which are named by their SIDs.
+func isSystemFolder(folder string) bool {
+	above, name := path.Split(strings.ToLower(folder))
+	return slices.Contains(systemFolders, name) || path.Base(above) == "recycler" && strings.HasPrefix(name, "s-1-")
+}
 
 // Walk lists a folder's text files at any depth, and the other files. An id is the
 // folder's own name and the path below it. Hidden names and system folders are passed over, and links aren't followed.
@@ -84,7 +87,7 @@ func (r *Reader) Walk(folder string) (files []TextFile, others []string, err err
 			return fs.SkipDir
 		case err != nil:
 			return fmt.Errorf("%s: %w", folder, err)
-		case name != "." && entry.IsDir() && (strings.HasPrefix(entry.Name(), ".") || IsSystemFolder(entry.Name())):
+		case name != "." && entry.IsDir() && (strings.HasPrefix(entry.Name(), ".") || isSystemFolder(name)):
 			return fs.SkipDir
 		case entry.IsDir() || strings.HasPrefix(entry.Name(), "."):
 			return nil
