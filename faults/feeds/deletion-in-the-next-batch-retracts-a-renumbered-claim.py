@@ -2,9 +2,8 @@
 deletion (3). A batch ends between them. The live claim is retracted with exit 0, and its later versions are held
 back until somebody passes --reinstate.
 
-keeping-up.md now states this rule, so it is a meant trade-off; but the outcome depends on where a batch ends.
-REGRESSION: the release serves the claim. Cause: deletedSinceMoves (importer/deleted.go). CONTROL=1 has both lines in
-one batch.
+Release 0.4.0 serves the claim. Its lines are also those of a deletion that overtakes a move, which must close it.
+Cause: importer/deleted.go, deletedSinceMoves. CONTROL=1 has both lines in one batch.
 """
 
 import json

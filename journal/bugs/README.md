@@ -16,8 +16,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A bulk retraction missed what was put meanwhile](bulk-retraction-misses-what-is-put-meanwhile.md)
 - [A clause's number beside two prices was a price](clause-beside-two-prices-is-a-price.md)
 - [A clause's number took the sign of the sum beside it](clause-number-beside-a-sum-matches-another.md)
+- [conditional-accounting-format-drops-every-cell](conditional-accounting-format-drops-every-cell.md)
 - [create-key-ignores-request-id](create-key-ignores-request-id.md)
 - [A CSV that 0.3.0 loaded was refused](csv-refuses-comment-and-spaced-date.md)
+- [cut-mail-is-served-as-whole](cut-mail-is-served-as-whole.md)
 - [A damaged fence let the old cluster serve](damaged-last-entry-unfences-old-cluster.md)
 - [deleted-file-is-served-from-recycle-bin](deleted-file-is-served-from-recycle-bin.md)
 - [deletion-that-overtakes-its-document-is-forgotten](deletion-that-overtakes-its-document-is-forgotten.md)
@@ -33,6 +35,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A fenced cluster took an operator's settings](fenced-cluster-takes-settings.md)
 - [A fenced cluster took a write after its restart](fenced-cluster-takes-write-after-restart.md)
 - [figure-is-served-in-wrong-section-of-its-format](figure-is-served-in-wrong-section-of-its-format.md)
+- [folder-named-recycler-is-dropped-in-silence](folder-named-recycler-is-dropped-in-silence.md)
 - [A folder couldn't be retracted before a release](folder-retraction-cannot-be-repeated-in-recovery.md)
 - [Form letters stalled the version store](form-letters-stall-version-store.md)
 - [Garbled text took quadratic time](garbled-text-is-quadratic.md)
@@ -56,6 +59,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [micrograms-on-slide-become-milligrams](micrograms-on-slide-become-milligrams.md)
 - [A `not` matched a document whose chunks were all retracted](not-matches-document-without-chunks.md)
 - [A noted retraction let a later load serve its text](noted-retraction-lets-later-load-serve-its-text.md)
+- [nudged-figure-becomes-superscript](nudged-figure-becomes-superscript.md)
 - [An old gateway refuses a long page token](old-gateway-refuses-long-page-token.md)
 - [old-line-without-text-withdraws-newer-version](old-line-without-text-withdraws-newer-version.md)
 - [outlook-file-without-unicode-is-garbled](outlook-file-without-unicode-is-garbled.md)
@@ -91,6 +95,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An upgraded gateway served past a fence after a pause](upgraded-gateway-serves-past-fence-after-pause.md)
 - [Verify takes the pruning of a listed snapshot for damage](verify-takes-pruning-of-listed-snapshot-for-damage.md)
 - [A watch missed ends after `reset-clock`](watch-misses-ends-after-reset-clock.md)
+- [word-after-general-is-dropped](word-after-general-is-dropped.md)
 - [workbook-with-long-sheet-name-is-called-damaged](workbook-with-long-sheet-name-is-called-damaged.md)
 
 ## Stores and clusters
@@ -816,6 +821,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 - [An email address matched longer ones](address-matches-other-addresses.md)
 - [attached-mail-shows-its-bcc](attached-mail-shows-its-bcc.md)
+- [attachment-labelled-us-ascii-is-destroyed](attachment-labelled-us-ascii-is-destroyed.md)
 - [bad-row-keeps-deleted-and-expired-documents](bad-row-keeps-deleted-and-expired-documents.md)
 - [Blurred, collapsed and unfilled text was served](blurred-and-unfilled-text-is-served.md)
 - [A merge through an id that was left as a stub kept the last host's readers](chained-merge-through-stub-keeps-last-hosts-readers.md)
@@ -900,6 +906,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Policies from a clause library were imported slowly](policies-from-clause-library-import-slowly.md)
 - [A few private copies made a secret count as a footer](private-copies-make-a-secret-common.md)
 - [Quoted advice counted as a stock sentence](quoted-advice-counts-as-stock-sentence.md)
+- [quoted-figure-becomes-greater-than](quoted-figure-becomes-greater-than.md)
 - [A source_version kept --reinstate from working](reinstate-ignored-with-source-version.md)
 - [reinstated-file-is-retracted-again](reinstated-file-is-retracted-again.md)
 - [A release covered what its reviewer never saw](release-covers-what-was-not-shown.md)
@@ -1089,6 +1096,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A long identifier was missed in a file's name](long-identifier-is-missed-in-file-name.md)
 - [A long query dropped short identifiers](long-query-drops-identifier.md)
 - [A minus before a grade excluded nothing](minus-grade-is-not-excluded.md)
+- [negative-figure-loses-its-sign](negative-figure-loses-its-sign.md)
 - [An operator between brackets became a phrase](operator-between-brackets-becomes-phrase.md)
 - [A search that corrects a typo misses what a patch makes match](patch-during-correction-is-missed.md)
 - [A search misses what a patch makes match while it runs](patch-during-search-is-missed.md)
