@@ -50,6 +50,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A share waits for its directories](a-share-waits-for-its-directories.md)
 - [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
 - [What a write and an idle node cost](background-and-messages.md)
+- [Beginning 0.4.1: protocol 9, the saved data, and the list of bugs](beginning-0.4.1.md)
 - [Bugs found by the tests against real processes](bugs-e2e.md)
 - [A burst that hides in the client](burst-of-connections.md)
 - [Checking the promises under faults, after zones, the time floor and relayed writes](checking-the-promises-under-faults.md)
