@@ -98,7 +98,7 @@ func repeatAwaited(ctx context.Context, s *operator.Session, options ReleaseOpti
 		case refusal.MayPass(err) || ctx.Err() != nil:
 			return nil, fmt.Errorf("the cluster stays on hold, since %v couldn't be repeated: %w", r, err)
 		default:
-			unmatched = append(unmatched, fmt.Sprintf("%v: %s", r, strings.TrimSuffix(refusal.Message(err), ". "+awaited.TooLate)))
+			unmatched = append(unmatched, fmt.Sprintf("%v: %s", r, strings.TrimSuffix(refusal.Message(err), "; "+awaited.TooLate)))
 		}
 	}
 	return unmatched, nil

@@ -88,11 +88,11 @@ func (svc *Service) noteIfAwaited(ctx context.Context, req writeRequest, refused
 		return cmp.Or(err, refused)
 	}
 	if !protocol.InForce(wire.MendsProtocol) {
-		return refusal.New(connect.CodeOf(refused), reason, "%s. %s", refusal.Message(refused), awaited.Unfinalized)
+		return refusal.New(connect.CodeOf(refused), reason, "%s; %s", refusal.Message(refused), awaited.Unfinalized)
 	}
 	err = svc.writeNotes(ctx, awaited.Entries(restrictions...))
 	if refusal.ReasonOf(err) == refusal.Conflict {
-		return refusal.New(connect.CodeOf(refused), reason, "%s. %s", refusal.Message(refused), awaited.TooLate)
+		return refusal.New(connect.CodeOf(refused), reason, "%s; %s", refusal.Message(refused), awaited.TooLate)
 	} else if err != nil {
 		return err
 	}

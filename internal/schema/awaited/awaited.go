@@ -27,10 +27,10 @@ const Noted refusal.Reason = "NOTED"
 const Promise = "The cluster is on hold, so this is noted: run your loads, and picket release repeats it."
 
 // TooLate says why a restriction couldn't be noted.
-const TooLate = "Nothing is noted, since picket release is running, or was interrupted: run this again once that has ended"
+const TooLate = "nothing is noted, since picket release is running, or was interrupted: run this again once that has ended"
 
 // Unfinalized says why nothing is noted while the last release's command, which knows no notes, can still lift the hold.
-const Unfinalized = "The cluster is on hold, and notes nothing until picket upgrade finalize: run your loads, and then this again"
+const Unfinalized = "the cluster is on hold, and notes nothing until picket upgrade finalize: run your loads, and then this again"
 
 // A Kind is the command that made a restriction.
 type Kind string
