@@ -105,6 +105,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [When does a feed agree with a revocation?](cut-and-stale-files.md)
 - [Revocations and ends are frozen where they stood](departures.md)
 - [Judging logins across a trust](judging-logins-across-a-trust.md)
+- [Leads that testers of 0.4.1 had no time for](leads-of-0.4.1.md)
 - [Leaving a group that has many walls](leaving-a-walled-group.md)
 - [Limits on grants: until, inherit false and requires](limits-on-grants.md)
 - [One way for a source to agree to a revocation](one-way-to-agree.md)
