@@ -38,8 +38,9 @@ func TestOnlyNewBatchesAreRefusedBehindAPileOfThem(t *testing.T) {
 		}
 		return d
 	}
+	// A key's pace is learnt from its batches that end. These are too small to raise it, however quickly they do.
 	batch := func(id string) *pb.PutDocumentsRequest {
-		return &pb.PutDocumentsRequest{RequestId: id, Documents: []*pb.Document{withVector(id, 2), withVector(id+"-b", 2)}}
+		return &pb.PutDocumentsRequest{RequestId: id, Documents: []*pb.Document{doc(id, "flood"), doc(id+"-b", "flood")}}
 	}
 	s.permit("doc:first viewer user:ana", "doc:first-b viewer user:ana", "doc:late viewer user:ana", "doc:single viewer user:ana")
 	first, err := s.PutDocuments(s.ctx(), batch("first"))
@@ -60,10 +61,8 @@ func TestOnlyNewBatchesAreRefusedBehindAPileOfThem(t *testing.T) {
 		docs := []*pb.Document{doc(fmt.Sprint("a", i), fmt.Sprint("stuck ", i)), withVector(fmt.Sprint("b", i), 250)}
 		callers.Go(func() { _, _ = plain.PutDocuments(stuck, &pb.PutDocumentsRequest{Documents: docs}) })
 	}
-	probes := 0
 	rig.Eventually(t, "a batch is refused", func() bool {
-		probes++
-		_, err := plain.PutDocuments(within(t, 300*time.Millisecond), batch(fmt.Sprint("probe", probes)))
+		_, err := plain.PutDocuments(within(t, time.Second), docs(doc("probe", "stuck"), doc("probe-b", "stuck")))
 		return connect.CodeOf(err) == connect.CodeResourceExhausted
 	})
 	refused(t, errorOf(plain.PutDocuments(s.ctx(), batch("late"))), connect.CodeResourceExhausted, "same request_id")
