@@ -16,7 +16,10 @@ type prefixList struct {
 	nibbles []kernel.Nibbles
 	// covered has a bit for each row with a term that the prefix covers. The others that have a posting have the term of
 	// an uncovered word, though perhaps in another form.
-	covered   []uint64
+	covered []uint64
+	// inPart has a bit for each row that has such a term only as a part of a code. That code begins with the prefix too, so
+	// the row matches. But it earns nothing by the term, which is only read if some other row has it as a word.
+	inPart    []uint64
 	uncovered []uncoveredWord
 }
 
@@ -40,7 +43,9 @@ func (v *Sieve) gatherPrefix(p *prefixList, runs []Run) bool {
 		return false
 	}
 	p.nibbles, p.covered = slices.Grow(p.nibbles[:0], groups)[:groups], slices.Grow(p.covered[:0], groups)[:groups]
+	p.inPart = slices.Grow(p.inPart[:0], groups)[:groups]
 	for _, r := range runs {
+		clear(p.inPart[r.Start/groupRows : groupsOf(int(r.End))])
 		clear(p.nibbles[r.Start/groupRows : groupsOf(int(r.End))])
 		clear(p.covered[r.Start/groupRows : groupsOf(int(r.End))])
 	}
@@ -49,7 +54,7 @@ func (v *Sieve) gatherPrefix(p *prefixList, runs []Run) bool {
 	for i := range words {
 		if i == 0 || words[i].Term != words[i-1].Term {
 			l, covers = v.index.list(words[i].Term), p.of.Covers(&words[i])
-			v.index.eachPosting(&l, runs, nil, v.effort, func(postings []rowPosting) { p.add(postings, covers) })
+			v.index.eachPosting(&l, runs, nil, v.effort, func(postings []rowPosting) { p.add(postings, covers, !v.isCensus && words[i].IsCode()) })
 		}
 		if !covers {
 			p.uncovered = append(p.uncovered, uncoveredWord{words[i], l})
@@ -58,17 +63,21 @@ func (v *Sieve) gatherPrefix(p *prefixList, runs []Run) bool {
 	return true
 }
 
-func (p *prefixList) add(postings []rowPosting, covered bool) {
+func (p *prefixList) add(postings []rowPosting, covered, isCode bool) {
 	nibbles := segfile.Bytes(p.nibbles)
 	for _, each := range postings {
 		at, shift := nibbleOf(each.row())
 		group, bit, posting := &p.covered[each.row()/groupRows], uint64(1)<<(each.row()%groupRows), each.posting()
+		earns := covered && !posting.IsOnlyInPart()
+		if covered && !earns {
+			p.inPart[each.row()/groupRows] |= bit
+		}
 		switch {
-		case covered && *group&bit != 0:
+		case earns && *group&bit != 0:
 			posting = posting.Join(keyword.Posting(nibbles[at] >> shift & postingMask))
-		case covered:
+		case earns:
 			*group |= bit
-		case *group&bit != 0 || p.of.InTitle && !posting.InLabel():
+		case *group&bit != 0 || p.of.InTitle && !posting.InLabel() && !isCode: // a posting doesn't say where a part of a code stands
 			continue
 		default:
 			posting = keyword.Uncovered
@@ -82,7 +91,7 @@ func (p *prefixList) onlyUncovered(group uint32, rows uint64) uint64 {
 	if len(p.uncovered) == 0 {
 		return 0
 	}
-	masks := [...]uint64{rows &^ p.covered[group]}
+	masks := [...]uint64{rows &^ (p.covered[group] | p.inPart[group])}
 	kernel.KeepPresent(masks[:], p.nibbles, []uint32{group})
 	return masks[0]
 }

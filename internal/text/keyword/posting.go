@@ -53,6 +53,9 @@ func (t Tally) Posting() Posting {
 	return p
 }
 
+// IsOnlyInPart reports whether the chunk has the term only as a part of longer identifiers.
+func (p Posting) IsOnlyInPart() bool { return p == onlyInPart }
+
 // InLabel reports whether the title or the metadata has the term.
 func (p Posting) InLabel() bool { return p&inTitle != 0 && p != onlyInPart }
 

@@ -43,6 +43,9 @@ func (w *Word) Compare(other *Word) int {
 // MayBeIn reports false if a chunk with the wording lacks the word.
 func (w *Word) MayBeIn(wording Wording) bool { return typedForm{word: w.code}.lacksIn(wording) == 0 }
 
+// IsCode reports whether the word has a digit, as far as it was kept.
+func (w *Word) IsCode() bool { return bytes.ContainsAny(w.head[:], "0123456789") }
+
 // isListed reports whether a prefix can match the word.
 func (w *word) isListed(text string) bool {
 	return w.letters >= shortestPrefix && !w.spaceless &&
@@ -196,8 +199,11 @@ func (c *Condition) prefixPosting(r *Reader) Posting {
 			continue
 		}
 		c.eachWithPrefix(t, func(_ *word, listed *Word) {
-			if uncovered = Uncovered; c.Covers(listed) {
-				covered = covered.Join(r.tally(listed.Term).Posting())
+			if uncovered = Uncovered; !c.Covers(listed) {
+				return
+			}
+			if own := r.tallyOfWords(listed.Term).Posting(); !own.IsOnlyInPart() {
+				covered = covered.Join(own)
 			}
 		})
 	}

@@ -108,12 +108,18 @@ func (t *analyzed) hasWhole(term Term) bool {
 	return !t.terms(inText, func(own Term, one Tally) bool { return own != term || one == inPart })
 }
 
-func (r *Reader) tally(term Term) (tally Tally) {
+// tallyOfWords leaves out the metadata's identifiers, as a term's own postings do.
+func (r *Reader) tallyOfWords(term Term) (tally Tally) {
 	for own, one := range r.Terms {
 		if own == term {
 			tally.Add(one)
 		}
 	}
+	return tally
+}
+
+func (r *Reader) tally(term Term) Tally {
+	tally := r.tallyOfWords(term)
 	if slices.ContainsFunc(r.identifiers(), func(own valueIdentifier) bool { return own.term == term }) {
 		tally.Add(inTitle)
 	}
