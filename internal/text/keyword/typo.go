@@ -47,11 +47,13 @@ func eachLooseWord(text string, do func(s Spelling, start, end int)) string {
 	return normal.text
 }
 
+// IsCorrectable reports whether a query, as it was typed, is short enough to have its typos corrected.
+func (q *Query) IsCorrectable() bool {
+	return len(q.Terms) <= MaxCorrectedTerms || q.Terms[MaxCorrectedTerms].isSynonym() // synonyms come last
+}
+
 // Unsampled returns the words of a query's text that could be typos, and that its samples lack. samples may be nil.
 func (q *Query) Unsampled(text string, samples []Sample) (suspects []Spelling) {
-	if len(q.Terms) > MaxCorrectedTerms && !q.Terms[MaxCorrectedTerms].isSynonym() { // synonyms come last
-		return nil
-	}
 	var lacked []Term
 	sample := 0 // the first is of AnyChunk
 	for _, t := range q.Terms {

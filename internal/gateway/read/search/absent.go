@@ -13,6 +13,9 @@ import (
 
 // recheckCorrections notes whether a verdict's snapshot hides a witness, and what it has that the survey of the typos lacked.
 func (s *search) recheckCorrections(v *verdict) {
+	if glance := s.speller.glance; glance != nil {
+		v.glanced, _ = glance.Draw(surveyRechecker{v.snapshot, &overlay{}}) // any chunk will do, so they need not be settled
+	}
 	snap := v.snapshot
 	v.doubtsCorrections = slices.ContainsFunc(s.corrected.witnesses, func(w witness) bool {
 		passage, ok := snap.Admit(w.Key, w.Chunk, nil)
@@ -26,17 +29,17 @@ func (s *search) recheckCorrections(v *verdict) {
 }
 
 // checkCorrected follows a corrected response. A word is no typo if its results have it, or a document that was patched since the survey.
-func (s *search) checkCorrected(ctx context.Context, v *verdict) (plan.Faults, error) {
+func (s *search) checkCorrected(ctx context.Context, v *verdict) plan.Faults {
 	sp, of := &s.speller, s.corrected.typos
 	absent, isRead := s.absentFromPatched(ctx, of, v.mayHaveTypos, s.keywords.absentFrom(s.response.Results, slices.Clone(of.typos)))
 	if len(absent) == 0 {
-		return plan.NoTypo, nil
+		return plan.NoTypo
 	}
-	unseen, err := s.suspects(ctx, s.response.Results)
+	unseen := s.suspects(v, s.response.Results)
 	sp.suspects = slices.DeleteFunc(sp.typed.terms.Unsampled(sp.typed.text.words, nil), func(word keyword.Spelling) bool {
 		return !slices.Contains(absent, word) && (!slices.Contains(unseen, word) || slices.Contains(of.typos, word))
 	})
-	return plan.Doubted.If(!isRead || len(absent) < len(of.typos) || !s.surveyHolds(ctx, v, sp.suspects)), err
+	return plan.Doubted.If(!isRead || len(absent) < len(of.typos) || !s.surveyHolds(ctx, v, sp.suspects))
 }
 
 // surveyHolds reports whether the attempt's survey settles all the suspects of an answer, at the answer's own snapshot.

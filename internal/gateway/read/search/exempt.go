@@ -22,6 +22,12 @@ func (s *search) noteExempt(snap *gate.Snapshot, found *fanout.Search) {
 	}
 }
 
+// isExempt reports whether the shards may have proposed a document without holding it to the filter.
+func (s *selection) isExempt(content uint64) bool {
+	_, found := slices.BinarySearch(s.exempt, content)
+	return found
+}
+
 // hasNewExempt reports whether there are more of them than the shards were told of.
 func (s *selection) hasNewExempt(found *fanout.Search) bool {
 	return len(s.exempt)+len(s.withheld) > found.Exempt()

@@ -122,7 +122,7 @@ func (s *script) askAtRest(req *request, answer *picketv1.SearchResponse) *picke
 	require.NoError(s.t, err)
 	s.mu.Lock()
 	s.states = append(s.states, s.states[at.Pair[token.Versions].Revision])
-	s.beforeSearch, s.beforeOtherCall, s.indexed = nil, nil, s.latest()
+	s.beforeSearch, s.beforeOtherCall, s.beforeSnapshot, s.indexed = nil, nil, nil, s.latest()
 	s.mu.Unlock()
 	resp, err := s.service.Search(s.t.Context(), req)
 	require.NoError(s.t, err)

@@ -84,8 +84,8 @@ type script struct {
 	misses    *rand.Rand // if set, they are approximate
 	onFetch   func()
 	downShard int
-	// These two run under mu.
-	beforeSearch, beforeOtherCall func()
+	// These three run under mu.
+	beforeSearch, beforeOtherCall, beforeSnapshot func()
 	// onKeywords follows a search by words, under mu. refusesSamples is for the shard of the document x.
 	onKeywords     func()
 	refusesSamples bool
@@ -243,6 +243,11 @@ func (s *script) BeginFence() gate.PendingFence {
 }
 
 func (s *script) AtSnapshot(_ context.Context, bound token.Token, user string, read func(*mirror.Snapshot)) error {
+	s.mu.Lock()
+	if s.beforeSnapshot != nil {
+		s.beforeSnapshot()
+	}
+	s.mu.Unlock()
 	return s.mirrorAt(bound.Pair).Read(bound, user, read)
 }
 
@@ -469,7 +474,8 @@ func wantsDocument(req *wire.ShardSearchRequest, doc string, f file) bool {
 	}
 	within := len(s.GetFolders())+len(s.GetDocuments()) == 0 ||
 		has(s.Documents, doc) || has(s.Folders, f.folder) || has(s.Folders, "top")
-	return within && where.Matches(f.blob.Metadata(), nil) && !slices.Contains(req.Skip, f.blob.Key().ID)
+	passes := slices.Contains(s.GetExempt(), f.blob.Key().ID) || where.Matches(f.blob.Metadata(), nil)
+	return within && passes && !slices.Contains(req.Skip, f.blob.Key().ID)
 }
 
 func wantedChunks(req *wire.ShardSearchRequest, doc string, f file) (found []*wire.Candidate) {

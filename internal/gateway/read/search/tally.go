@@ -120,7 +120,7 @@ func (s *search) recheckTally(v *verdict) {
 				case !ok || !seen.add(d.ID):
 				case d.IsFollowed():
 					c.followed = append(c.followed, d)
-				case (withholds || d.WithoutValues()) && len(t.keys)+len(s.where) > 0:
+				case (withholds || d.WithoutValues() || s.isExempt(d.ID)) && len(t.keys)+len(s.where) > 0:
 					doubted = append(doubted, d)
 				case c.addListed(d, len(witnesses)):
 					witnesses = append(witnesses, d)

@@ -57,7 +57,7 @@ const (
 	Choose
 	// Respell asks for candidates by those, and meanwhile reads the witnesses.
 	Respell
-	// Uncorrect does without corrections.
+	// Uncorrect does without corrections. A first page then looks for typos afresh.
 	Uncorrect
 	// ReturnToTyped takes up the candidates as typed again, to judge them at a snapshot that is no older than the survey's.
 	ReturnToTyped

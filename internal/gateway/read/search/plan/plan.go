@@ -169,10 +169,10 @@ func (s *State) afterAnswer(found Faults) Action {
 		return Reparse
 	case found.has(Suspects), found.has(Doubted) && s.spend():
 		return Survey
-	case found.has(Doubted | Unsurveyed):
-		return s.ifKeepsCorrections(Uncorrect, GiveUp)
-	case found.has(NoTypo):
+	case found.has(NoTypo) && s.spend():
 		return Uncorrect
+	case found.has(Doubted | Unsurveyed | NoTypo):
+		return s.ifKeepsCorrections(Uncorrect, GiveUp)
 	}
 	return Return
 }
