@@ -34,6 +34,6 @@ The mirror of this rule would mend it: a directory adds no member until each sha
 ## Samba's Unix list
 
 The same checks found that Samba folds a group's deny into the Unix entry of each allowed user who is in the group when the rules are set. She leaves, and Samba still refuses her.
-[The script](../faults/connect/samba-keeps-deny-of-group-that-was-left.py) sets the same rules again: the descriptor has the same bytes, the directory is the same, and Samba lets her in. So what the connector reads can't tell the two apart.
+A script set the same rules again: the descriptor has the same bytes, the directory is the same, and Samba lets her in. So what the connector reads can't tell the two apart.
 
-It could close both, by keeping out each user who is allowed by name wherever any group is denied. That closes an ordinary file to the very people whom it names, for a past that it can't see. Samba's `acl_xattr:ignore system acls = yes` removes the second list instead.
+It [now closes both](bugs/samba-keeps-deny-of-group-that-was-left.md), by keeping out each user who is allowed by name wherever any group is denied. That closes an ordinary file to the very people whom it names, for a past that it can't see. Samba's `acl_xattr:ignore system acls = yes` removes the second list instead.

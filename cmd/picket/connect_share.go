@@ -16,7 +16,7 @@ func shareKind(cmd *cobra.Command) opener {
 	linkFlag(cmd, &options)
 	cmd.Flags().BoolVar(&options.Tree.Moved, "moved", false, "take a share for the folder of the source's name that was imported before")
 	isWindows := cmd.Flags().Bool("windows", false,
-		"the server goes by a file's own rules, as Windows does by default; without this, whatever Samba might refuse is closed too")
+		"the server is Windows, or Samba without Unix lists; without this, whatever such a list might refuse is closed too")
 	return func(config connect.Config) (connect.Source, error) {
 		server, err := smb.New(config, *isWindows)
 		if err != nil {

@@ -51,6 +51,7 @@ var stories = []story{
 	{"AWalkThatBreaksOffStillCloses", aWalkThatBreaksOffStillCloses},
 	{"ADenyDoesNotWaitForAListing", aDenyDoesNotWaitForAListing},
 	{"OddRulesOpenNoMoreThanTheServer", oddRulesOpenNoMoreThanTheServer},
+	{"SambasDiskHasItsSay", sambasDiskHasItsSay},
 	{"APurgeReachesTheCopy", aPurgeReachesTheCopy},
 	{"OnlyTheConnectorOpensItsRules", onlyTheConnectorOpensItsRules},
 	{"AnExportServesNothingUntilItIsConnected", anExportServesNothingUntilItIsConnected},

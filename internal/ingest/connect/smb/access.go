@@ -47,8 +47,11 @@ const (
 	doubtCondition = "its rules have a condition, which only the server can judge"
 	doubtUnknown   = "its rules have a kind of entry that Picket doesn't know"
 	doubtUnix      = "its rules name somebody without letting them in, whom Samba may then refuse; if the server is Windows, pass --windows"
-	doubtUnixOrder = "its rules have a deny after an allow, and Samba may then go by earlier rules; if the server is Windows, pass --windows"
-	doubtPolicy    = "it has an integrity label or a central access policy, which only the server can judge"
+	doubtUnixOrder = "its rules are not plain denies followed by plain allows, and Samba may then go by earlier rules; if the server is Windows, pass --windows"
+	doubtUnixOwner = "its rules let a group in as the owner, which Samba doesn't honour; if the server is Windows, pass --windows"
+	doubtUnixNamed = "its rules deny a group and allow somebody by name, whom Samba refuses if they were in that group when the rules were set; " +
+		"allow them by a group, or if the server is Windows, pass --windows"
+	doubtPolicy = "it has an integrity label or a central access policy, which only the server can judge"
 )
 
 // inLogin returns what a SID stands for in the login of an account over the network: everyone, itself, or "" if it is in none.
@@ -67,8 +70,21 @@ func inLogin(sid string) string {
 	return sid
 }
 
-// audience goes by the descriptor alone if isWindows is set. Otherwise it also leaves out those whom Samba's disk may refuse.
-func (d descriptor) audience(r right, isWindows bool) audience {
+// A sidKind is what the server says that a SID is.
+type sidKind uint8
+
+const (
+	unknownKind sidKind = iota
+	userKind
+	groupKind
+)
+
+// A unixList stands for the list that Samba keeps on its disk beside a descriptor, and that must admit a reader too.
+// It tells users from groups, since that list does.
+type unixList func(sid string) sidKind
+
+// audience goes by the descriptor alone if kindOf is nil. Otherwise it also leaves out those whom Samba's disk may refuse.
+func (d descriptor) audience(r right, kindOf unixList) audience {
 	if slices.ContainsFunc(d.sacl, func(e ace) bool {
 		return e.flags&inheritOnly == 0 && (e.kind == centralPolicy || e.kind == mandatoryLabel && e.mask&noReadUp != 0)
 	}) {
@@ -85,6 +101,10 @@ func (d descriptor) audience(r right, isWindows bool) audience {
 	for _, e := range list {
 		if e.sid == ownerRights {
 			e.sid = d.owner
+			if kindOf != nil && e.kind == allow && e.mask&r.bits != 0 && kindOf(d.owner) != userKind {
+				c.doubt(doubtUnixOwner)
+				continue
+			}
 		}
 		if !c.take(e) {
 			break
@@ -95,24 +115,41 @@ func (d descriptor) audience(r right, isWindows bool) audience {
 			c.doubt(doubtPartial)
 		}
 	}
-	if !isWindows && len(c.allowed) > 0 {
-		if deniesLate(d.dacl) {
+	if kindOf != nil && len(c.allowed) > 0 {
+		if !isPlain(d.dacl) {
 			return audience{doubts: []string{doubtUnixOrder}}
 		}
+		c.refuseNamedUsers(list, kindOf)
 		c.narrowAsUnix(list)
 	}
 	slices.Sort(c.allowed)
 	return c.audience
 }
 
-// deniesLate finds a descriptor for which Samba makes no Unix list. Its disk then goes on by the list before, which no call tells.
-func deniesLate(list []ace) bool {
-	firstAllow := slices.IndexFunc(list, func(e ace) bool { return e.kind == allow })
-	return firstAllow >= 0 && slices.ContainsFunc(list[firstAllow:], func(e ace) bool { return e.kind == deny })
+// isPlain is true of denies that allows follow. For any other descriptor Samba makes no Unix list, and its disk goes on by the
+// list before, which no call tells.
+func isPlain(list []ace) bool {
+	for len(list) > 0 && list[0].kind == deny {
+		list = list[1:]
+	}
+	return !slices.ContainsFunc(list, func(e ace) bool { return e.kind != allow })
 }
 
-// narrowAsUnix allows for the Unix list that Samba keeps beside a descriptor, and that must admit a reader too. In such a list
-// an entry for a user or group takes the place of the wider ones, even if it was only about writing.
+// refuseNamedUsers allows for Samba's way with a group's deny. It takes those rights from the Unix entry of each user who is in
+// the group when the rules are set. That entry outlasts the membership, and takes the place of all the user's groups.
+func (c *check) refuseNamedUsers(list []ace, kindOf unixList) {
+	if !slices.ContainsFunc(c.denied, func(sid string) bool { return kindOf(sid) != userKind }) {
+		return
+	}
+	for _, e := range list {
+		if e.kind == allow && domainOf(e.sid) != "" && !slices.Contains(c.denied, e.sid) && kindOf(e.sid) != groupKind {
+			c.denied = append(c.denied, e.sid)
+			c.doubt(doubtUnixNamed)
+		}
+	}
+}
+
+// narrowAsUnix allows for a Unix entry of a user or group, which takes the place of the wider ones even if it was only about writing.
 func (c *check) narrowAsUnix(list []ace) {
 	for _, e := range list {
 		sid := inLogin(e.sid)

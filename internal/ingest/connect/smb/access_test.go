@@ -1,11 +1,15 @@
 package smb
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cloudsoda/go-smb2"
 	"github.com/cloudsoda/sddl"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,7 +51,7 @@ func TestAnAudienceIsNeverWiderThanWindowsAndNarrowerOnlyInDoubt(t *testing.T) {
 			})
 		}
 		r := []right{toRead, toTraverse}[random.IntN(2)]
-		a := d.audience(r, random.IntN(4) > 0)
+		a := d.audience(r, []unixList{nil, nil, nil, kindByRID}[random.IntN(4)])
 		if len(a.doubts) == 0 {
 			exact++
 		}
@@ -78,7 +82,7 @@ func TestWhatCannotBeJudgedAdmitsNobody(t *testing.T) {
 		"a label":                     {sacl: []ace{{kind: mandatoryLabel, mask: noReadUp}}},
 		"a generic right":             {hasDACL: true, dacl: []ace{{kind: allow, mask: genericAll, sid: everyone}}},
 	} {
-		a := d.audience(toRead, true)
+		a := d.audience(toRead, nil)
 		require.Empty(t, a.allowed, name)
 		require.NotEmpty(t, a.doubts, name)
 	}
@@ -87,12 +91,59 @@ func TestWhatCannotBeJudgedAdmitsNobody(t *testing.T) {
 func TestWhomSambasDiskMayRefuseIsLeftOut(t *testing.T) {
 	const writeData, admins, ben = 0x2, "S-1-5-32-544", "S-1-5-21-1-2-3-1104"
 	d := descriptor{hasDACL: true, dacl: []ace{{allow, 0, fileRead, everyone}, {allow, 0, fileRead, admins}}}
-	require.Equal(t, audience{allowed: []string{everyone}}, d.audience(toRead, false))
+	require.Equal(t, audience{allowed: []string{everyone}}, d.audience(toRead, kindByRID))
 	d.dacl = slices.Insert(d.dacl, 0, ace{deny, 0, writeData, ben})
-	require.Equal(t, audience{[]string{everyone}, []string{ben}, []string{doubtUnix}}, d.audience(toRead, false))
-	require.Equal(t, audience{allowed: []string{everyone}}, d.audience(toRead, true))
+	require.Equal(t, audience{[]string{everyone}, []string{ben}, []string{doubtUnix}}, d.audience(toRead, kindByRID))
+	require.Equal(t, audience{allowed: []string{everyone}}, d.audience(toRead, nil))
 	slices.Reverse(d.dacl)
-	require.Equal(t, audience{doubts: []string{doubtUnixOrder}}, d.audience(toRead, false))
+	require.Equal(t, audience{doubts: []string{doubtUnixOrder}}, d.audience(toRead, kindByRID))
+}
+
+// kindByRID takes the SIDs that end in 1104 and 1105 for users', and those in 9 for unknown.
+func kindByRID(sid string) sidKind {
+	switch sid[strings.LastIndexByte(sid, '-')+1:] {
+	case "1104", "1105":
+		return userKind
+	case "9":
+		return unknownKind
+	}
+	return groupKind
+}
+
+func TestSambaAdmitsOnlyByPlainEntries(t *testing.T) {
+	const ben, cleo, claims, temps, gone = "S-1-5-21-1-2-3-1104", "S-1-5-21-1-2-3-1105", "S-1-5-21-1-2-3-1", "S-1-5-21-1-2-3-2", "S-1-5-21-1-2-3-9"
+	reads := func(sid string) ace { return ace{allow, 0, fileRead, sid} }
+	denies := func(sid string) ace { return ace{deny, 0, fileRead, sid} }
+	for name, c := range map[string]struct {
+		owner string
+		list  []ace
+		want  audience
+	}{
+		"an object entry":            {list: []ace{reads(ben), {kind: 0x05}}, want: audience{doubts: []string{doubtUnixOrder}}},
+		"one that only passes on":    {list: []ace{{kind: 0x05, flags: inheritOnly}, reads(ben)}, want: audience{doubts: []string{doubtUnixOrder}}},
+		"a condition":                {list: []ace{reads(ben), {allowIf, 0, fileRead, claims}}, want: audience{doubts: []string{doubtUnixOrder}}},
+		"a group owns it":            {claims, []ace{reads(ben), reads(ownerRights)}, audience{[]string{ben}, nil, []string{doubtUnixOwner}}},
+		"a user owns it":             {ben, []ace{reads(ownerRights)}, audience{allowed: []string{ben}}},
+		"a name, and a group's deny": {"", []ace{denies(temps), reads(claims), reads(ben)}, audience{[]string{claims, ben}, []string{temps, ben}, []string{doubtUnixNamed}}},
+		"two unknown SIDs":           {"", []ace{denies(ben + "-9"), reads(gone)}, audience{[]string{gone}, []string{ben + "-9", gone}, []string{doubtUnixNamed}}},
+		"a name, and a user's deny":  {"", []ace{denies(cleo), reads(ben)}, audience{[]string{ben}, []string{cleo}, nil}},
+		"groups alone":               {"", []ace{denies(temps), reads(claims)}, audience{[]string{claims}, []string{temps}, nil}},
+	} {
+		assert.Equal(t, c.want, descriptor{owner: c.owner, hasDACL: true, dacl: c.list}.audience(toRead, kindByRID), name)
+	}
+}
+
+func TestAnAdministrativeShareIsRefused(t *testing.T) {
+	_, err := parseShareInfo(words(502, 1, 0, 0x80000000, 0, 0, 0, 0, 0, 0, 0, 0, 0))
+	require.ErrorIs(t, err, errAdministrative)
+}
+
+func TestAFileIDThatMeansNoneIsIgnored(t *testing.T) {
+	for id, isUsed := range map[uint64]bool{0: false, math.MaxUint64: false, 7: true} {
+		above := &folder{Entry: newEntry("a", &smb2.FileStat{FileId: id})}
+		require.Equal(t, isUsed, above.Number != "")
+		require.Equal(t, isUsed, above.isWithin(newEntry("a/b", &smb2.FileStat{FileId: id})), "only a real id shows a link that leads back up")
+	}
 }
 
 func TestADescriptorIsReadWholeOrNotAtAll(t *testing.T) {

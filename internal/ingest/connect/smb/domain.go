@@ -2,39 +2,75 @@ package smb
 
 import (
 	"fmt"
-	"os"
 	"slices"
-
-	"github.com/cloudsoda/go-smb2"
+	"strconv"
+	"strings"
 )
 
-// What a login holds depends on the server's own domain, which its security authority tells:
-// LsarOpenPolicy2, and LsarQueryInformationPolicy for the primary domain, in MS-LSAD.
+// The server's security authority tells its own domain, on which a login depends, and what a SID is (MS-LSAD and MS-LSAT).
 
-// securityAuthority is the interface lsarpc 0.0.
-var securityAuthority = []byte("\x78\x57\x34\x12\x34\x12\xcd\xab\xef\x00\x01\x23\x45\x67\x89\xab\x00\x00\x00\x00")
+// askAuthority makes a call that begins with a handle of the policy, which LsarOpenPolicy2 gives.
+func (c *session) askAuthority(operation uint32, stub []byte) (answer []byte, err error) {
+	if c.policy == nil {
+		const openPolicy, noServer, attributesSize, viewAndLookUp = 44, 0, 24, 0x801
+		if c.policy, err = withoutStatus(c.call("lsarpc", openPolicy, words(noServer, attributesSize, 0, 0, 0, 0, 0, viewAndLookUp))); err != nil {
+			return nil, err
+		}
+	}
+	return c.call("lsarpc", operation, slices.Concat(c.policy, stub))
+}
 
-// ownDomain returns the SID of the domain that a server has joined, or "" if it is in none.
-func ownDomain(ipc *smb2.Share) (string, error) {
-	pipe, err := ipc.OpenFile("lsarpc", os.O_RDWR, 0o666)
-	if err != nil {
-		return "", err
-	}
-	defer pipe.Close()
-	if err := bind(pipe, securityAuthority); err != nil {
-		return "", err
-	}
-	const openPolicy, noServer, attributesSize, viewLocalInformation = 44, 0, 24, 1
-	handle, err := withoutStatus(call(pipe, openPolicy, words(noServer, attributesSize, 0, 0, 0, 0, 0, viewLocalInformation)))
-	if err != nil {
-		return "", err
-	}
+// ownDomain returns the SID of the domain that a server has joined, or "" if it is in none: LsarQueryInformationPolicy.
+func (c *session) ownDomain() (string, error) {
 	const queryPolicy, primaryDomain = 7, 3
-	answer, err := withoutStatus(call(pipe, queryPolicy, le.AppendUint16(slices.Clone(handle), primaryDomain)))
+	answer, err := withoutStatus(c.askAuthority(queryPolicy, le.AppendUint16(nil, primaryDomain)))
 	if err != nil {
 		return "", err
 	}
 	return parsePrimaryDomain(answer)
+}
+
+// kindOf takes the SID of a domain's account or group: LsarLookupSids.
+func (c *session) kindOf(sid string) (sidKind, error) {
+	const lookUp, pointer, asAWorkstation = 15, 1, 1
+	parts := strings.Split(strings.TrimPrefix(sid, "S-1-5-"), "-")
+	stub := append(words(1, pointer, 1, pointer+1, uint32(len(parts))), 1, byte(len(parts)), 0, 0, 0, 0, 0, 5)
+	for _, part := range parts {
+		n, _ := strconv.ParseUint(part, 10, 32) // parseSID has spelt it
+		stub = le.AppendUint32(stub, uint32(n))
+	}
+	answer, err := c.askAuthority(lookUp, append(stub, words(0, 0, asAWorkstation, 0)...))
+	if err != nil {
+		return unknownKind, err
+	}
+	return parseKind(answer), nil
+}
+
+// parseKind reads a list of one domain, and then the use of one name. Any other answer says that the server doesn't know the SID.
+func parseKind(answer []byte) sidKind {
+	answer, err := withoutStatus(answer, nil)
+	r := &ndrReader{rest: answer}
+	if err != nil || r.word() == 0 || r.word() != 1 {
+		return unknownKind
+	}
+	r.take(16) // a pointer, two counts, and the lengths of the domain's name
+	hasName, hasSID := r.word() != 0, r.word() != 0
+	if hasName {
+		r.skipText()
+	}
+	if hasSID {
+		r.take(8 + 4*r.word())
+	}
+	r.take(12) // two counts, and the pointer between them
+	const user, group, alias = 1, 2, 4
+	switch use := uint16(r.word()); {
+	case r.isShort:
+	case use == user:
+		return userKind
+	case use == group || use == alias:
+		return groupKind
+	}
+	return unknownKind
 }
 
 func withoutStatus(answer []byte, err error) ([]byte, error) {

@@ -12,12 +12,14 @@ import (
 
 // A judge turns descriptors into rules, once for each that differs. It is for one walk, and safe for concurrent use.
 type judge struct {
-	source    string
-	isWindows bool
+	source string
+	// hasUnixLists and checksFolders say what the server asks of a reader besides a file's descriptor.
+	hasUnixLists, checksFolders bool
 	// domain is the SID of the server's own, or empty if it has none.
 	domain string
 	mu     sync.Mutex
 	known  map[judged]*verdict
+	kinds  map[string]sidKind
 }
 
 type judged struct {
@@ -30,7 +32,8 @@ type verdict struct {
 	filetree.Rule
 }
 
-func (j *judge) verdictOn(raw []byte, r right) (*verdict, error) {
+// verdictOn returns errRules, or the error of asking the server about a SID.
+func (j *judge) verdictOn(raw []byte, r right, ask func(sid string) (sidKind, error)) (*verdict, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if v := j.known[judged{string(raw), r}]; v != nil {
@@ -38,12 +41,37 @@ func (j *judge) verdictOn(raw []byte, r right) (*verdict, error) {
 	}
 	d, err := parseDescriptor(raw)
 	if err != nil {
-		return nil, err
+		return nil, errRules
 	}
-	v := &verdict{audience: d.audience(r, j.isWindows)}
+	var kindOf unixList
+	if j.hasUnixLists {
+		kindOf = func(sid string) sidKind {
+			if _, isKnown := j.kinds[sid]; !isKnown && err == nil && domainOf(sid) != "" {
+				var kind sidKind
+				if kind, err = ask(sid); err == nil {
+					j.kinds[sid] = kind
+				}
+			}
+			return j.kinds[sid]
+		}
+	}
+	v := &verdict{audience: d.audience(r, kindOf)}
+	if err != nil {
+		return nil, fmt.Errorf("asking the server whether a SID is a user's: %w", err)
+	}
 	v.Rule = j.ruleFor(v.audience)
 	j.known[judged{string(raw), r}] = v
 	return v, nil
+}
+
+// shareVerdict judges the share's own rules, which have no Unix list. It takes nil for none.
+func (j *judge) shareVerdict(raw []byte) (*verdict, error) {
+	if raw == nil {
+		return &verdict{}, nil
+	}
+	d, err := parseDescriptor(raw)
+	a := d.audience(toRead, nil)
+	return &verdict{a, j.ruleFor(a)}, err
 }
 
 // domainOf returns the SID of the domain or machine that an account or group belongs to, or "".
@@ -156,7 +184,7 @@ func (w *way) through(path string, v *verdict, isFolder bool) *way {
 	return next
 }
 
-const doubtTraverse = "a file below this folder may have readers who may not traverse it; Samba refuses them, so if the server is Windows, pass --windows"
+const doubtTraverse = "a file below this folder may have readers who may not traverse it; Samba may refuse them, so if the server is Windows, pass --windows"
 
 // to returns the rule of a file at the way's end.
 func (w *way) to(file *verdict) *filetree.Rule {

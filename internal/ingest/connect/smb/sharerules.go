@@ -1,7 +1,6 @@
 package smb
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/cloudsoda/go-smb2"
+
+	"larkmoor.example/picket/internal/ingest/connect/filetree"
 )
 
 // A share has rules of its own, which only the server service tells: NetrShareGetInfo at level 502, in MS-SRVS.
@@ -25,22 +26,17 @@ const (
 	largestPacket  = 4280
 )
 
-// These are the interface srvsvc 3.0, and the encoding NDR 2.
+// These are the interfaces srvsvc 3.0 and lsarpc 0.0, and the encoding NDR 2.
 var (
-	serverService = []byte("\xc8\x4f\x32\x4b\x70\x16\xd3\x01\x12\x78\x5a\x47\xbf\x6e\xe1\x88\x03\x00\x00\x00")
-	ndrSyntax     = []byte("\x04\x5d\x88\x8a\xeb\x1c\xc9\x11\x9f\xe8\x08\x00\x2b\x10\x48\x60\x02\x00\x00\x00")
+	interfaces = map[string][]byte{
+		"srvsvc": []byte("\xc8\x4f\x32\x4b\x70\x16\xd3\x01\x12\x78\x5a\x47\xbf\x6e\xe1\x88\x03\x00\x00\x00"),
+		"lsarpc": []byte("\x78\x57\x34\x12\x34\x12\xcd\xab\xef\x00\x01\x23\x45\x67\x89\xab\x00\x00\x00\x00"),
+	}
+	ndrSyntax = []byte("\x04\x5d\x88\x8a\xeb\x1c\xc9\x11\x9f\xe8\x08\x00\x2b\x10\x48\x60\x02\x00\x00\x00")
 )
 
 // shareRules returns a share's descriptor, or nil if it has none.
-func shareRules(ipc *smb2.Share, share string) ([]byte, error) {
-	pipe, err := ipc.OpenFile("srvsvc", os.O_RDWR, 0o666)
-	if err != nil {
-		return nil, err
-	}
-	defer pipe.Close()
-	if err := bind(pipe, serverService); err != nil {
-		return nil, err
-	}
+func (c *session) shareRules(share string) ([]byte, error) {
 	const getInfo, level, noServer = 16, 502, 0
 	name := append(utf16.Encode([]rune(share)), 0)
 	stub := words(noServer, uint32(len(name)), 0, uint32(len(name)))
@@ -48,22 +44,39 @@ func shareRules(ipc *smb2.Share, share string) ([]byte, error) {
 		stub = le.AppendUint16(stub, unit)
 	}
 	stub = append(stub, words(level)...)
-	answer, err := call(pipe, getInfo, stub)
+	answer, err := c.call("srvsvc", getInfo, stub)
 	if err != nil {
 		return nil, err
 	}
 	return parseShareInfo(answer)
 }
 
-func bind(pipe *smb2.File, service []byte) error {
-	const oneContext, oneSyntax = 1, 1 << 16
-	body := slices.Concat(words(largestPacket<<16|largestPacket, 0, oneContext, oneSyntax), service, ndrSyntax)
-	_, err := exchange(pipe, packetBind, packetBindAck, body)
-	return err
+// mayBeUnix is false only if the server says that it runs another system: NetrServerGetInfo at level 101. Samba says that it is Unix.
+func (c *session) mayBeUnix() (bool, error) {
+	const getServerInfo, level, noServer, typeAt, unix = 21, 101, 0, 24, 0x800
+	answer, err := c.call("srvsvc", getServerInfo, words(noServer, level))
+	return len(answer) < typeAt+8 || le.Uint32(answer[len(answer)-4:]) != 0 || le.Uint32(answer[typeAt:])&unix != 0, err
 }
 
-func call(pipe *smb2.File, operation uint32, stub []byte) ([]byte, error) {
-	return exchange(pipe, packetRequest, packetResponse, append(words(uint32(len(stub)), operation<<16), stub...))
+// call opens a service's pipe at its first use. That ends with the session.
+func (c *session) call(service string, operation uint32, stub []byte) ([]byte, error) {
+	if c.pipes[service] == nil {
+		ipc, err := c.Mount("IPC$")
+		if err != nil {
+			return nil, err
+		}
+		pipe, err := ipc.OpenFile(service, os.O_RDWR, 0o666)
+		if err != nil {
+			return nil, err
+		}
+		const oneContext, oneSyntax = 1, 1 << 16
+		body := slices.Concat(words(largestPacket<<16|largestPacket, 0, oneContext, oneSyntax), interfaces[service], ndrSyntax)
+		if _, err := exchange(pipe, packetBind, packetBindAck, body); err != nil {
+			return nil, err
+		}
+		c.pipes[service] = pipe
+	}
+	return exchange(c.pipes[service], packetRequest, packetResponse, append(words(uint32(len(stub)), operation<<16), stub...))
 }
 
 func words(values ...uint32) (b []byte) {
@@ -107,31 +120,51 @@ func parseShareInfo(answer []byte) ([]byte, error) {
 	case le.Uint32(answer[len(answer)-4:]) != 0:
 		return nil, fmt.Errorf("the server has answered with the error %d", le.Uint32(answer[len(answer)-4:]))
 	}
-	rest, isShort := bytes.NewBuffer(answer[:len(answer)-4]), false
-	take := func(n int) []byte {
-		isShort = isShort || n > rest.Len()
-		taken := rest.Next(n)
-		rest.Next(-n & 3)
-		return taken
-	}
-	word := func() int { return int(le.Uint32(append(slices.Clone(take(4)), 0, 0, 0, 0))) }
+	rest := &ndrReader{rest: answer[:len(answer)-4]}
 	var fields [12]int
 	for i := range fields {
-		fields[i] = word()
+		fields[i] = rest.word()
 	}
-	const level, info, name, remark, path, password, descriptor = 0, 1, 2, 4, 8, 9, 11
+	const level, info, name, kind, remark, path, password, descriptor = 0, 1, 2, 3, 4, 8, 9, 11
 	for _, text := range []int{name, remark, path, password} {
 		if fields[text] != 0 {
-			take(8)
-			take(2 * word())
+			rest.skipText()
 		}
 	}
 	var raw []byte
 	if fields[descriptor] != 0 {
-		raw = append([]byte{}, take(word())...)
+		raw = append([]byte{}, rest.take(rest.word())...)
 	}
-	if isShort || rest.Len() > 0 || fields[level] != 502 || fields[info] == 0 {
+	if rest.isShort || len(rest.rest) > 0 || fields[level] != 502 || fields[info] == 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
+	const special = 0x80000000
+	if fields[kind]&special != 0 {
+		return nil, errAdministrative
+	}
 	return raw, nil
+}
+
+// Who may enter an administrative share, such as D$, is a setting of the server's that no call tells.
+const errAdministrative = filetree.Unreadable("it is an administrative share, whose rules the server doesn't show; connect a share that your users have")
+
+// An ndrReader takes an answer apart. Past its end it gives zeros, and sets isShort.
+type ndrReader struct {
+	rest    []byte
+	isShort bool
+}
+
+// take also passes over the padding up to the next word.
+func (r *ndrReader) take(n int) []byte {
+	r.isShort = r.isShort || n > len(r.rest)
+	taken := r.rest[:min(n, len(r.rest))]
+	r.rest = r.rest[min((n+3)&^3, len(r.rest)):]
+	return taken
+}
+
+func (r *ndrReader) word() int { return int(le.Uint32(append(slices.Clone(r.take(4)), 0, 0, 0, 0))) }
+
+func (r *ndrReader) skipText() {
+	r.take(8)
+	r.take(2 * r.word())
 }

@@ -24,8 +24,8 @@ import (
 // A Server implements filetree.Server.
 type Server struct {
 	connect.Config
-	// isWindows says that the server goes by a file's descriptor and the share's alone. Samba by default also asks its disk,
-	// which refuses, among others, those who may not traverse the folders above. No answer of a server tells which it does.
+	// isWindows says that the server keeps no Unix list beside a descriptor, which no answer of a server tells.
+	// One that runs on Unix still refuses those who may not traverse the folders above a file.
 	isWindows bool
 	share     string
 	// domain is as the last walk found it.
@@ -56,6 +56,9 @@ type session struct {
 	share *smb2.Share
 	conn  net.Conn
 	stop  func() bool
+	// pipes has the services that have been called, by their names. policy is a handle of the security authority's.
+	pipes  map[string]*smb2.File
+	policy []byte
 }
 
 // A watchedConn fails once the server has been silent for too long, and with it every call that waits.
@@ -96,7 +99,7 @@ func (s *Server) dial(ctx context.Context) (*session, error) {
 		return nil, fmt.Errorf("the file server can't be reached: %w", err)
 	}
 	_ = conn.SetDeadline(time.Now().Add(patience))
-	c := &session{conn: conn, stop: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	c := &session{conn: conn, pipes: map[string]*smb2.File{}, stop: context.AfterFunc(ctx, func() { _ = conn.Close() })}
 	login := &smb2.NTLMInitiator{User: s.User, Password: s.Password}
 	if domain, user, hasDomain := strings.Cut(s.User, `\`); hasDomain {
 		login.Domain, login.User = domain, user

@@ -53,7 +53,8 @@ type folder struct {
 
 // Walk implements filetree.Server.
 func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([]*filetree.Entry)) error {
-	w := &walk{Server: s, judge: judge{source: s.Name, isWindows: s.isWindows, known: map[judged]*verdict{}}, wants: wants, found: found}
+	w := &walk{Server: s, wants: wants, found: found}
+	w.judge = judge{source: s.Name, hasUnixLists: !s.isWindows, known: map[judged]*verdict{}, kinds: map[string]sidKind{}}
 	w.changed.L = &w.mu
 	workers, ctx := errgroup.WithContext(ctx)
 	first, err := s.dial(ctx) // alone, so that a wrong password is tried once
@@ -86,26 +87,26 @@ func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([
 // enter reads the server's domain, the share's own rules, and those of its top folder.
 func (w *walk) enter(c *session) (*way, error) {
 	const unread = "the share's own rules can't be read: %w"
-	var raw []byte
-	ipc, err := c.Mount("IPC$")
-	if err == nil {
-		raw, err = shareRules(ipc, w.share)
-	}
+	raw, err := c.shareRules(w.share)
 	if err != nil {
 		return nil, fmt.Errorf(unread, markRefusal(err))
 	}
-	if w.judge.domain, err = ownDomain(ipc); err != nil {
+	if w.judge.domain, err = c.ownDomain(); err != nil {
 		return nil, fmt.Errorf("the server doesn't say which domain it is in: %w", markRefusal(err))
 	}
-	own := &verdict{}
-	if raw != nil {
-		if own, err = w.judge.verdictOn(raw, toRead); err != nil {
-			return nil, fmt.Errorf(unread, err)
+	w.judge.checksFolders = true
+	if w.isWindows {
+		if w.judge.checksFolders, err = c.mayBeUnix(); err != nil {
+			return nil, fmt.Errorf("the server doesn't say which system it runs: %w", err)
 		}
+	}
+	own, err := w.judge.shareVerdict(raw)
+	if err != nil {
+		return nil, fmt.Errorf(unread, err)
 	}
 	top := w.judge.entrance().through(".", own, false)
 	if raw, err = c.share.SecurityInfoRaw("", parts); err == nil {
-		top, err = w.into(top, ".", raw)
+		top, err = w.into(c, top, ".", raw)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the rules of the share's top folder can't be read as %s: %w", w.User, markRefusal(err))
@@ -113,11 +114,11 @@ func (w *walk) enter(c *session) (*way, error) {
 	return top, nil
 }
 
-func (w *walk) into(from *way, name string, raw []byte) (*way, error) {
-	if w.isWindows {
+func (w *walk) into(c *session, from *way, name string, raw []byte) (*way, error) {
+	if !w.judge.checksFolders {
 		return &way{Rule: from.Rule}, nil
 	}
-	v, err := w.judge.verdictOn(raw, toTraverse)
+	v, err := w.judge.verdictOn(raw, toTraverse, c.kindOf)
 	if err != nil {
 		return nil, err
 	}
@@ -197,21 +198,26 @@ func (w *walk) describe(c *session, f folder, found []smb2.DirEntryPlus) (entrie
 		e := newEntry(path.Join(f.Path, info.Name()), info)
 		e.IsPassedOver = f.IsPassedOver || isHidden(info) || !e.IsDir && !w.wants(info.Name())
 		// Where folders' rules count, a link may lead into one that is hidden.
-		if isNoFile(info) || e.IsPassedOver && (w.isWindows || e.IsDir && snapshots[info.Name()]) || e.IsDir && f.isWithin(e) {
+		if isNoFile(info) || e.IsPassedOver && (!w.judge.checksFolders || e.IsDir && snapshots[info.Name()]) || e.IsDir && f.isWithin(e) {
 			continue
 		}
 		entries = append(entries, e)
-		if item.RawSecurityDescriptor == nil && item.Err != nil {
-			var isOwn bool
-			if e.Refused, isOwn = errors.AsType[filetree.Unreadable](c.blame(item.Err)); !isOwn {
-				return nil, nil, fmt.Errorf("reading the rules of %s: %w", path.Join(w.share, e.Path), item.Err)
-			}
-		} else if !e.IsDir {
-			w.describeFile(e, info, item.RawSecurityDescriptor, f.way)
-		} else if way, err := w.into(f.way, e.Path, item.RawSecurityDescriptor); err != nil {
-			e.Refused = errRules
-		} else {
-			folders = append(folders, folder{e, way, &f})
+		var err error
+		var into *way
+		switch {
+		case item.RawSecurityDescriptor == nil && item.Err != nil:
+			err = c.blame(item.Err)
+		case e.IsDir:
+			into, err = w.into(c, f.way, e.Path, item.RawSecurityDescriptor)
+		default:
+			err = w.describeFile(c, e, info, item.RawSecurityDescriptor, f.way)
+		}
+		var isOwn bool
+		if e.Refused, isOwn = errors.AsType[filetree.Unreadable](err); err != nil && !isOwn {
+			return nil, nil, fmt.Errorf("reading the rules of %s: %w", path.Join(w.share, e.Path), err)
+		}
+		if into != nil {
+			folders = append(folders, folder{e, into, &f})
 		}
 	}
 	return entries, folders, nil
@@ -223,19 +229,22 @@ func newEntry(name string, info *smb2.FileStat) *filetree.Entry {
 	}}
 }
 
-const errRules = filetree.Unreadable("its rules are malformed")
+const (
+	errRules     = filetree.Unreadable("its rules are malformed")
+	errEncrypted = filetree.Unreadable("it is encrypted for people whom its rules don't name")
+)
 
-func (w *walk) describeFile(e *filetree.Entry, info *smb2.FileStat, raw []byte, way *way) {
-	v, err := w.judge.verdictOn(raw, toRead)
-	switch {
-	case err != nil:
-		e.Refused = errRules
-	case info.FileAttributes&encrypted != 0:
-		e.Refused = "it is encrypted for people whom its rules don't name"
-	default:
-		e.Rule = way.to(v)
-		e.Stamp.Setting = xxh3.HashSeed(raw, xxh3.HashString(e.Path))
+func (w *walk) describeFile(c *session, e *filetree.Entry, info *smb2.FileStat, raw []byte, way *way) error {
+	v, err := w.judge.verdictOn(raw, toRead, c.kindOf)
+	if err != nil {
+		return err
 	}
+	if info.FileAttributes&encrypted != 0 {
+		return errEncrypted
+	}
+	e.Rule = way.to(v)
+	e.Stamp.Setting = xxh3.HashSeed(raw, xxh3.HashString(e.Path))
+	return nil
 }
 
 // isNoFile is true of the links that show themselves, and of names that no path could have.
