@@ -2,7 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,11 +61,14 @@ func TestADepartureHoldsEverywhereUntilOneLift(t *testing.T) {
 	feed(rows...)
 	feed(moves...)
 	s.put(hidden...)
-	for _, mode := range []pb.SearchMode{pb.SearchMode_SEARCH_MODE_VECTOR, pb.SearchMode_SEARCH_MODE_HYBRID} {
+	s.search(everything("ana"), s.allWrites())
+	dropped := droppedCandidates(t, c.Nodes)
+	for _, mode := range []pb.SearchMode{pb.SearchMode_SEARCH_MODE_VECTOR, pb.SearchMode_SEARCH_MODE_HYBRID, pb.SearchMode_SEARCH_MODE_KEYWORD} {
 		found := s.search(&pb.SearchRequest{User: "ben", Text: "menu shared", Limit: 2, Mode: mode})
 		require.ElementsMatch(t, want["ben"], textsOf(found), mode)
 		require.False(t, found.GetPartial(), mode)
 	}
+	require.Equal(t, dropped, droppedCandidates(t, c.Nodes), "a current shard has proposed what a departure hides")
 
 	earlier := s.search(everything("ben")).GetSnapshot()
 	mustRun(t, "lift", "--dir", c.Dir, "folder:board", "departure", "group:temps")
@@ -74,4 +80,18 @@ func TestADepartureHoldsEverywhereUntilOneLift(t *testing.T) {
 	}
 	require.NotContains(t, mustRun(t, "audit", "changes", "--dir", c.Dir, "doc:menu"), "lifted")
 	mustRun(t, "audit", "verify", "--dir", c.Dir)
+}
+
+// droppedCandidates returns each gateway's count of the candidates that have failed its rechecks.
+func droppedCandidates(t *testing.T, nodes []cluster.Node) (counts []string) {
+	for _, node := range nodes {
+		resp, err := http.Get("http://" + node.MetricsAddr + "/metrics")
+		require.NoError(t, err)
+		page, err := io.ReadAll(resp.Body)
+		require.NoError(t, err)
+		require.NoError(t, resp.Body.Close())
+		counts = append(counts, regexp.MustCompile(`\npicket_\w+_candidates_dropped_total.*`).FindAllString(string(page), -1)...)
+	}
+	require.NotEmpty(t, counts)
+	return counts
 }

@@ -1,5 +1,7 @@
 # Closed folders told of hidden text
 
+**Outdated:** no search names folders now, since [shards judge departures](shards-judge-departures.md).
+
 **The problem.** On an overloaded machine `TestAStaleShardConfirmsNoGuess` failed once: a visible result scored 0.1387 for one guess and 0.1268 for another.
 
 **Wrong guesses.** Held changes, the choice of stale replicas, samples in one pass and early surveys were all new, and none was at fault. Nor was the right guess's score the wrong one.

@@ -22,7 +22,6 @@ const maxRepeats = 7
 type skip struct {
 	contents []uint64
 	chunks   []*wire.ChunkRef
-	folders  closedFolders
 	// withheld says which titles and values are, and days gives contents the dates that may be shown.
 	withheld []*wire.WithheldLabel
 	days     map[uint64]int64
@@ -31,9 +30,6 @@ type skip struct {
 	order              map[mistake]int
 	told, toldWithheld int
 	since              time.Time
-	// unhinted counts the candidates that were closed by what no shard knows of, and hasUnhinted says that it has all that are closed.
-	unhinted    int
-	hasUnhinted bool
 }
 
 // A mistake is one entry of a skip.
@@ -53,8 +49,6 @@ const (
 	hiddenChunk
 	withheldLabel
 	wrongDay
-	// skippedTooMuch is a reply from a replica that was too far behind to be told of folders.
-	skippedTooMuch
 )
 
 // mistakes returns the source's skip, which it makes if need be.
@@ -112,22 +106,6 @@ func (s *skip) addContent(id uint64) {
 func (s *skip) addChunk(id uint64, chunk uint32) {
 	if s.add(mistake{kind: hiddenChunk, content: id, number: int64(chunk)}) {
 		s.chunks = append(s.chunks, &wire.ChunkRef{Content: id, Chunk: chunk})
-	}
-}
-
-// manyUnhinted is how many of a shard's candidates must fail in that way before it is worth listing them all.
-const manyUnhinted = 100
-
-// NoteUnhinted is for a candidate that a departure, or an old id's present one, has closed. No shard ever learns of those, so
-// one that proposes many is told at once of all that are closed, and not round by round. If they have been listed
-// already, for another shard or another step of the search, one is enough.
-func (c *Candidate) NoteUnhinted(isListed bool, closed func() []uint64) {
-	s := c.source.mistakes()
-	if s.unhinted++; !s.hasUnhinted && (isListed || s.unhinted == manyUnhinted) {
-		s.hasUnhinted = true
-		for _, id := range closed() {
-			s.addContent(id)
-		}
 	}
 }
 

@@ -105,7 +105,9 @@ func (s *fakeStore) Get(ctx context.Context, req *wire.GetRequest) (*wire.GetRes
 }
 
 func (s *fakeStore) Scan(_ context.Context, req *wire.ScanRequest, each func(*wire.Position, []*wire.Op) error) (*wire.Position, error) {
-	resp, err := s.read(func(key []byte) bool { return keys.Set(req.Buckets).Has(keys.BucketOf(key)) })
+	resp, err := s.read(func(key []byte) bool {
+		return keys.Set(req.Buckets).Has(keys.BucketOf(key)) && string(key) >= string(req.Start)
+	})
 	if err != nil {
 		return nil, err
 	}

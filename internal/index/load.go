@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,7 +37,7 @@ func (r *replica) loadOf(b keys.Bucket) *load {
 	switch {
 	case b < keys.Partitions:
 		return r.partitions[b].loading
-	case b == keys.Folders:
+	case b == keys.Folders, b == keys.Principals:
 		return r.folders
 	}
 	return nil
@@ -81,7 +82,7 @@ func (r *replica) reconcile() {
 }
 
 func (r *replica) resubscribe() {
-	r.subscribed = keys.NewSet(keys.Control, keys.Folders)
+	r.subscribed = keys.NewSet(keys.Control, keys.Folders, keys.Principals)
 	for b := range keys.Bucket(keys.Partitions) {
 		if !r.partitions[b].off() {
 			r.subscribed.Add(b)
@@ -126,8 +127,11 @@ func (r *replica) beginLoad(buckets []keys.Bucket) {
 func (r *replica) load(l *load) {
 	began := time.Now()
 	scanned, versions := map[*feed]uint64{}, make(chan scanResult, 1)
-	r.tasks.Go(func() { versions <- r.scanAndAwait(&r.versions, l.buckets) })
-	rules := r.scanAndAwait(&r.permissions, l.buckets)
+	r.tasks.Go(func() { versions <- r.scanAndAwait(&r.versions, &wire.ScanRequest{Buckets: l.buckets}, nil) })
+	if l.buckets.Has(keys.Folders) && !r.loadFrozen() {
+		return
+	}
+	rules := r.scanAndAwait(&r.permissions, &wire.ScanRequest{Buckets: l.buckets}, nil)
 	read := time.Since(began)
 	if scanned[&r.permissions] = rules.revision; !rules.ok || !r.loadRules(l, rules.ops) {
 		return
@@ -152,8 +156,8 @@ type scanResult struct {
 	ok       bool
 }
 
-func (r *replica) scanAndAwait(f *feed, buckets keys.Set) scanResult {
-	ops, revision, ok := r.scan(f, buckets)
+func (r *replica) scanAndAwait(f *feed, req *wire.ScanRequest, isWanted func(*wire.Op) bool) scanResult {
+	ops, revision, ok := r.scan(f, req, isWanted)
 	return scanResult{ops, revision, ok && r.await(f, revision)}
 }
 
@@ -188,7 +192,7 @@ func (r *replica) endLoad(l *load, scanned map[*feed]uint64) error {
 	for _, f := range []*feed{&r.permissions, &r.versions} {
 		var ops []*wire.Op
 		for _, later := range l.backlog[f] {
-			if later.revision > scanned[f] {
+			if later.revision > scanned[f] || isFrozen(later.op) { // those had an earlier scan
 				ops = append(ops, later.op)
 			}
 		}
@@ -207,20 +211,30 @@ func (r *replica) endLoad(l *load, scanned map[*feed]uint64) error {
 	return nil
 }
 
-// scan reads the buckets whole, no earlier than the backlog begins. Nothing is
+// errScannedEnough ends a scan well.
+var errScannedEnough = errors.New("the scan has passed the keys that were wanted")
+
+// scan reads no earlier than the backlog begins, and up to the first op that is not wanted, if isWanted is set. Nothing is
 // applied before the last page is in, so a failure leaves nothing to undo.
-func (r *replica) scan(f *feed, buckets keys.Set) (ops []*wire.Op, revision uint64, ok bool) {
+func (r *replica) scan(f *feed, req *wire.ScanRequest, isWanted func(*wire.Op) bool) (ops []*wire.Op, revision uint64, ok bool) {
 	r.mu.Lock()
 	from := f.at
 	r.mu.Unlock()
+	req.AtLeast = from.Revision
 	for {
+		var position *wire.Position
 		ops = nil
-		req := &wire.ScanRequest{Buckets: buckets, AtLeast: from.Revision}
-		position, err := f.store.Scan(r.ctx, req, func(_ *wire.Position, page []*wire.Op) error {
-			ops = append(ops, page...)
+		_, err := f.store.Scan(r.ctx, req, func(at *wire.Position, page []*wire.Op) error {
+			position = at
+			for _, op := range page {
+				if isWanted != nil && !isWanted(op) {
+					return errScannedEnough
+				}
+				ops = append(ops, op)
+			}
 			return nil
 		})
-		if err == nil {
+		if err == nil || errors.Is(err, errScannedEnough) {
 			if position.GetPoint().GetHistory() != from.History {
 				r.fail(fmt.Errorf("%w: the %s store's", errStartOver, f.name))
 			}

@@ -18,7 +18,6 @@ const aheadTimeout = time.Second
 // A Read chooses the snapshots of one request, on behalf of one user. One goroutine uses it at a time.
 type Read struct {
 	compared comparisons
-	unhinted unhinted
 
 	gate *Gate
 	user string
@@ -138,7 +137,7 @@ func (r *Read) At(ctx context.Context, judge func(*Snapshot)) error {
 		return err
 	}
 	return r.atSnapshot(ctx, r.bound, func(state *mirror.Snapshot) {
-		snap := &Snapshot{gate: r.gate, state: state, token: state.Token, compared: &r.compared, unhinted: &r.unhinted}
+		snap := &Snapshot{gate: r.gate, state: state, token: state.Token, compared: &r.compared}
 		judge(snap)
 		snap.state = nil
 	})

@@ -15,9 +15,8 @@ type Snapshot struct {
 	state *mirror.Snapshot
 	token token.Token
 
-	// These are the read's.
+	// compared is the read's.
 	compared *comparisons
-	unhinted *unhinted
 }
 
 // Token names the snapshot.
@@ -85,34 +84,6 @@ func (s *Snapshot) Warm(n int, doc func(i int) string) { s.state.Warm(n, doc) }
 func (s *Snapshot) IsBelow(doc string, folders map[string]bool) bool {
 	return s.state.IsBelow(doc, folders)
 }
-
-// ClosedFolders is [mirror.Snapshot.ClosedFolders].
-func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
-	s.state.ClosedFolders(doc, yield)
-}
-
-// IsUnhinted reports whether something that no shard knows of may close a document: a departure, or the present id of an old one.
-func (s *Snapshot) IsUnhinted(doc string) bool {
-	return s.state.HasDeparted(doc) || s.state.IsOldID(doc)
-}
-
-// unhinted is empty until a read has listed them.
-type unhinted struct {
-	isListed bool
-	contents []uint64
-}
-
-// Unhinted returns the content of all such closed documents, at the first of the read's snapshots that was asked. So each was closed at some
-// time during the read, as is any other document that it sets aside.
-func (s *Snapshot) Unhinted() []uint64 {
-	if !s.unhinted.isListed {
-		*s.unhinted = unhinted{isListed: true, contents: append(s.state.DepartedContents(), s.state.ClosedOldIDs()...)}
-	}
-	return s.unhinted.contents
-}
-
-// HasListedUnhinted reports whether Unhinted has its answer already.
-func (s *Snapshot) HasListedUnhinted() bool { return s.unhinted.isListed }
 
 // LiesIn is [mirror.Snapshot.LiesIn].
 func (s *Snapshot) LiesIn(doc string, folders map[string]bool) bool {

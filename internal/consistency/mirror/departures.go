@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -167,33 +166,4 @@ func (s *Snapshot) isKeptOut(o owner) bool {
 		s.judge = s.state.newDepartureJudge(&s.user, s.Token.Time)
 	}
 	return slices.ContainsFunc(taken, s.judge.keepsOut)
-}
-
-// HasDeparted reports whether a departure of the document itself keeps the user out.
-func (s *Snapshot) HasDeparted(doc string) bool {
-	i := s.state.document(doc)
-	d, _ := s.state.documents.row(i)
-	return d.limited && s.isKeptOut(documentOwner(i))
-}
-
-// mostDeparted bounds the owners of departures that one call judges, since changes wait meanwhile.
-const mostDeparted = 250_000
-
-// DepartedContents returns the content of the documents whose own departures keep the user out. Shards take those for visible.
-func (s *Snapshot) DepartedContents() (contents []uint64) {
-	if s.judge == nil {
-		s.judge = s.state.newDepartureJudge(&s.user, s.Token.Time)
-	}
-	for i, judged := 0, 0; i < departureShards && judged < mostDeparted; i++ {
-		for owner, taken := range s.state.departures[i].Taken {
-			if judged++; !slices.ContainsFunc(taken, s.judge.keepsOut) {
-				continue
-			}
-			fact, err := keys.ParseFact(append([]byte(owner), byte(keys.Departure)), nil)
-			if d, _ := s.state.documents.row(s.state.documents.find(fact.Owner)); err == nil && fact.Bucket < keys.Partitions && d.content != [8]byte{} {
-				contents = append(contents, binary.LittleEndian.Uint64(d.content[:]))
-			}
-		}
-	}
-	return contents
 }

@@ -22,11 +22,12 @@ func TestADepartureIsFollowedSavedAndPreviewed(t *testing.T) {
 	revocation := func(isLifted bool) *wire.Op {
 		return record("frozen:r", &wire.Frozen{Rules: &wire.FrozenRules{Rules: []*wire.FrozenRule{{Principal: "group:temps", Lifted: isLifted}}}})
 	}
+	hints := map[string][][]byte{}
 	readers := func(m *Mirror) (users []string) {
 		for _, user := range []string{"ana", "ben"} {
 			require.NoError(t, m.Read(token.Token{}, user, func(snap *Snapshot) {
 				_, reads := snap.Recheck("d", access.Chunk{Content: 7})
-				require.Equal(t, reads, len(snap.DepartedContents()) == 0, "what shards are told")
+				hints[user] = snap.Hints().Principals
 				if reads {
 					users = append(users, user)
 				}
@@ -43,6 +44,7 @@ func TestADepartureIsFollowedSavedAndPreviewed(t *testing.T) {
 		&wire.Op{Key: keys.FactKey("user:ben", keys.Leaver, "group:temps"), Value: keys.EndValue(2)})
 	require.Equal(t, []string{"ana"}, readers(h.live))
 	require.Equal(t, []string{"ana"}, readers(h.scan()))
+	require.Equal(t, [][]byte{[]byte("user:ben"), keys.LeaverHint("group:temps", 2)}, hints["ben"])
 
 	resumed, err := h.resume(h.save(func() {}), h.positions())
 	require.NoError(t, err)

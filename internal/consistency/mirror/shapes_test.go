@@ -199,19 +199,6 @@ func (w *shapes) compare(t *testing.T, m *Mirror, user string, answers map[bool]
 			_, got := snap.Recheck(doc, access.Chunk{Content: 1})
 			require.Equal(t, w.visible(user, doc, access.Chunk{Content: 1}, 0), got, "%s, %s", user, doc)
 			answers[got]++
-			below := object
-			snap.ClosedFolders(doc, func(id []byte) bool {
-				folder := "folder:" + string(id)
-				require.True(t, w.tuples[[3]string{below, "parent", folder}])
-				require.False(t, w.admits(user, folder))
-				below = folder
-				return true
-			})
-			for tuple, holds := range w.tuples {
-				if holds && tuple[0] == below && tuple[1] == "parent" {
-					require.True(t, w.admits(user, tuple[2]))
-				}
-			}
 		}
 	}))
 }

@@ -187,8 +187,9 @@ func (s *Snapshot) folderChain(folder id, steps int) access.Chain {
 
 // Hints is what the index needs to search only what the user may see.
 type Hints struct {
-	// Principals holds all of the user's, and last those with keys.WallsOnlyHint. Even one that no rule names is needed, since
-	// a shard that is behind may still have such a rule. It is empty for a user who is unknown or suspended.
+	// Principals holds all of the user's, then a keys.LeaverHint for each that they have left, and last those with keys.WallsOnlyHint.
+	// Even one that no rule names is needed, since a shard that is behind may still have such a rule.
+	// It is empty for a user who is unknown or suspended.
 	// The folders of a confinement come first, with keys.FolderHint, so that every request to a shard has them.
 	// The names alias the mirror's bytes, which are never overwritten.
 	Principals [][]byte
@@ -206,7 +207,9 @@ func (s *Snapshot) Hints() Hints {
 		for _, p := range s.user.Principals.Members {
 			h.Principals = append(h.Principals, s.state.principals.name(id(p)))
 		}
-		for _, p := range s.user.WallsOnly() {
+		wallsOnly := s.user.WallsOnly()
+		h.Principals = s.state.appendLeaverHints(s.state.appendLeaverHints(h.Principals, s.user.Principals.Members), wallsOnly)
+		for _, p := range wallsOnly {
 			h.Principals = append(h.Principals, append([]byte{keys.WallsOnlyHint}, s.state.principals.name(id(p))...))
 		}
 	}
@@ -219,14 +222,4 @@ func (h Hints) Equal(other Hints) bool {
 	sorted := func(names [][]byte) [][]byte { return slices.SortedFunc(slices.Values(names), bytes.Compare) }
 	return h.Level == other.Level &&
 		(same(h.Principals, other.Principals) || same(sorted(h.Principals), sorted(other.Principals)))
-}
-
-// ClosedFolders yields the id of the document's folder and of those above it, up to the first that admits the user.
-// They let a stale shard skip those folders' other documents.
-func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
-	d, _ := s.state.documents.row(s.state.document(doc))
-	for folder := id(d.parent); folder != 0 && !access.Admits(&s.user, s.folderChain(folder, 1)) && yield(s.state.folders.name(folder)); {
-		r, _ := s.state.folders.row(folder)
-		folder = id(r.parent)
-	}
 }

@@ -49,9 +49,12 @@ type Folders struct {
 	Nested int
 	// links has each folder's Link. It is shared with trees, so its elements are atomic.
 	links []uint32
-	// Limited has the folders whose link has a flag. limits is made from it on demand.
+	// Limited has the folders whose link has one of limitFlags. limits is made from it on demand.
 	Limited map[FolderID]bool
 	limits  *Limits
+	// departed has the folders with departures. departedList is made from it on demand.
+	departed     map[FolderID]bool
+	departedList []FolderID
 
 	// ByKey is sorted, and never changed in place. unsorted has the folders that are yet to join it.
 	ByKey, Unsorted []FolderID
@@ -73,7 +76,7 @@ type Folders struct {
 func NewFolders(mostWork int) *Folders {
 	f := &Folders{
 		IDs: map[uint64]FolderID{}, Keys: []uint64{0}, Parent: []FolderID{NoFolder}, Level: []uint8{0},
-		links: []uint32{0}, Limited: map[FolderID]bool{}, mostWork: mostWork,
+		links: []uint32{0}, Limited: map[FolderID]bool{}, departed: map[FolderID]bool{}, mostWork: mostWork,
 	}
 	f.Reorder()
 	return f
@@ -180,6 +183,9 @@ func (f *Folders) Sweep(used []bool) {
 	}
 	for id := range f.Limited {
 		used[id], used[f.link(id).Parent()] = true, true
+	}
+	for id := range f.departed {
+		used[id] = true
 	}
 	gone := func(id FolderID) bool { return !used[id] && f.Parent[id] == NoFolder && f.Level[id] == 0 }
 	free := len(f.Free)

@@ -18,11 +18,13 @@ import (
 type Link uint32
 
 const (
-	wallsOnly Link = 1 << (29 + iota)
+	departed Link = 1 << (28 + iota)
+	wallsOnly
 	private
 	requires
 
-	linkFlags = wallsOnly | private | requires
+	limitFlags = wallsOnly | private | requires
+	linkFlags  = limitFlags | departed
 )
 
 // Parent may be NoFolder.
@@ -58,8 +60,8 @@ func (f *Folders) SetPrivate(id FolderID, on bool) { f.setLink(id, f.link(id).wi
 func (f *Folders) SetRequires(id FolderID, on bool) { f.setLink(id, f.link(id).with(requires, on)) }
 
 func (f *Folders) setLink(id FolderID, link Link) {
-	if old := f.link(id); old != link && (old|link)&linkFlags != 0 {
-		if f.Limited[id] = true; link&linkFlags == 0 {
+	if old := f.link(id); old != link && (old|link)&limitFlags != 0 {
+		if f.Limited[id] = true; link&limitFlags == 0 {
 			delete(f.Limited, id)
 		}
 		f.limits, f.Latest = nil, nil

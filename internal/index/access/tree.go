@@ -20,6 +20,8 @@ type Tree struct {
 	links      []uint32 // by folderID
 	// Limits is nil if no folder is limited.
 	Limits *Limits
+	// Departed has the folders with departures, in any order.
+	Departed []FolderID
 	// pieces cut all positions, in order, into spans of one graft or of none. It is empty if there are no grafts.
 	pieces []piece
 	// firstPieces has the piece of the first position in each block. It spares a search a binary one for each rule.
@@ -89,7 +91,7 @@ func (t *Tree) link(grafted, parents []FolderID, firsts []int32) {
 }
 
 func (f *Folders) newTree() *Tree {
-	t := &Tree{Order: f.Order, keys: f.Keys, LevelMasks: f.Order.levelMasks, links: f.links, Limits: f.listLimits()}
+	t := &Tree{Order: f.Order, keys: f.Keys, LevelMasks: f.Order.levelMasks, links: f.links, Limits: f.listLimits(), Departed: f.listDeparted()}
 	if len(f.Grafted) == 0 {
 		return t
 	}

@@ -94,6 +94,9 @@ func (p *Postings) Get(key uint64) []Run {
 	return p.Runs[c.Start:c.End]
 }
 
+// Len counts the keys.
+func (p *Postings) Len() int { return p.keys }
+
 // All yields each key with its runs.
 func (p *Postings) All(yield func(uint64, []Run) bool) {
 	for _, c := range p.cells {

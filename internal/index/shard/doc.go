@@ -16,15 +16,15 @@
 // A search brings the user's principals, and goes through these steps.
 //
 //  1. It lists the spans of folders that are granted and those that are walled, at a cost that follows the user's
-//     rules (folders.go).
+//     rules (folders.go). Departures are judged as they are met (departures.go).
 //  2. It turns the open folders into runs of each segment, and adds the bundles of documents that name one of the
 //     principals (plan.go).
 //  3. It narrows the runs by the filters, through sorted values or columns, unless that costs more than refusing rows
 //     (where.go, within.go). Names are compared whole. Numbers and dates are kept exactly, and other metadata as
 //     hashes.
 //  4. It hands the runs to the vector engine, which asks the whole rule about each row that would enter the result:
-//     live version, expiry, level, walls, retracted chunks and viewer. A search by words reads the same runs from
-//     postings, which are mapped from disk.
+//     live version, expiry, level, walls, departures, retracted chunks and viewer. A search by words reads the same runs
+//     from postings, which are mapped from disk.
 //  5. If nearly every answer is no, it drops the documents that bitmaps know to be hidden, and starts again. If that
 //     is not enough, it asks the rule about each document left (narrow.go).
 //

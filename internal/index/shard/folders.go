@@ -18,7 +18,6 @@ type userAccess struct {
 
 	principals sets.HashSet
 	wallsOnly  sets.HashSet // the groups of which the user has the walls, and no grants
-	closed     sets.HashSet // the folders whose grants the gateway knows to be stale
 
 	// By position in the view's tree, counting the folders above.
 	granted access.Subtrees // the user is a viewer
@@ -32,6 +31,8 @@ type userAccess struct {
 
 	rules         []uint64 // the folderRules that name the user
 	grants, walls []access.FolderID
+
+	userDepartures
 }
 
 // applyRules looks up the user's principals, and finds the folders that grant and those that are closed.
@@ -43,7 +44,7 @@ func (q *searcher) applyRules() {
 	q.rulesApplied, q.tooHigh = true, t.LevelMasks.Above(q.req.Level)
 	q.principals.Reset(s.principalNames.AppendKeys(q.principals.Members[:0], q.req.Principals))
 	q.wallsOnly.Reset(s.principalNames.AppendKeys(q.wallsOnly.Members[:0], wallsOnlyAmong(q.req.Principals)))
-	q.closed.Reset(s.folderNames.AppendKeys(q.closed.Members[:0], q.req.ClosedFolders))
+	q.readyJudge()
 
 	q.rules = s.folderRules.AppendValues(q.rules[:0], q.principals.Members)
 	mayGrant := len(q.rules)
@@ -57,7 +58,7 @@ func (q *searcher) applyRules() {
 			someEnd = true
 		case rule.Kind() == access.Wall:
 			q.walls = append(q.walls, rule.Folder())
-		case i < mayGrant && (len(q.closed.Members) == 0 || !q.closed.Has(t.Key(rule.Folder()))):
+		case i < mayGrant:
 			q.grants = append(q.grants, rule.Folder())
 		}
 	}
@@ -66,37 +67,12 @@ func (q *searcher) applyRules() {
 	}
 	q.granted.Reset(t)
 	q.granted.Add(t, q.grants)
-	if len(q.closed.Members) > 0 {
-		q.cutAtClosedFolders()
+	if len(t.Departed) > 0 {
+		q.cutGrants()
 	}
 	q.walled.Reset(t)
 	q.walled.Add(t, q.walls)
 	q.wallWidestLimits()
-}
-
-// cutAtClosedFolders lets no grant from above reach into a closed folder. A folder's departure closes it in that way for
-// as long as it stands, and the shard knows nothing of departures. The grants inside still count.
-func (q *searcher) cutAtClosedFolders() {
-	t := q.view.tree
-	outside := func(s *access.Subtrees) func(access.FolderID) bool {
-		return func(folder access.FolderID) bool { return !s.Has(t.Position(folder)) }
-	}
-	grants, closed := slices.Clone(q.grants), slices.Collect(t.WithKeys(&q.closed))
-	var open []sets.Span
-	var below, cut access.Subtrees
-	for range len(closed) + 1 { // each round goes past the highest of the closed folders
-		below.Reset(t)
-		below.Add(t, grants)
-		closed = slices.DeleteFunc(closed, outside(&below))
-		cut.Reset(t)
-		cut.Add(t, closed)
-		open = sets.AppendDifference(open, below.Spans, cut.Spans)
-		if grants = slices.DeleteFunc(grants, outside(&cut)); len(grants) == 0 {
-			break
-		}
-	}
-	q.granted.Spans = append(q.granted.Spans[:0], open...)
-	q.granted.Normalize(t.Size())
 }
 
 // wallsOnlyAmong returns the groups that are hinted at as walls-only. With their hint, they are no principal's name.

@@ -24,6 +24,8 @@ type hidden struct {
 	// walls has runs of slots, by principal. Principals with many runs are in wideWalls too.
 	walls     *sets.Postings
 	wideWalls map[uint64]sets.Bitmap
+	// departures has runs of slots, by departure.
+	departures *sets.Postings
 }
 
 // hiddenOf takes no lock. now is in microseconds since 1970.
@@ -31,7 +33,7 @@ func (s *Shard) hiddenOf(seg *segment, now int64) hidden {
 	size := int(seg.Size())
 	h := hidden{gone: sets.NewBitmap(size), expired: sets.NewBitmap(size)}
 	byLevel, coming := map[uint8]sets.Bitmap{}, soonest{count: s.backlogLimit(seg), cutoff: never}
-	var walls []sets.Posting
+	var walls, departures []sets.Posting
 	var pace pace.Pacer
 	for i := range seg.Size() {
 		pace.Step(1)
@@ -56,9 +58,12 @@ func (s *Shard) hiddenOf(seg *segment, now int64) hidden {
 		if st.is(hasWalls) {
 			walls = sets.AppendPostings(walls, s.walls.Get(slot.key), sets.Run{Start: i, End: i + 1})
 		}
+		if st.is(hasDepartures) {
+			departures = sets.AppendPostings(departures, s.docDepartures.Get(slot.key), sets.Run{Start: i, End: i + 1})
+		}
 	}
 	h.staleAt, h.levels, h.walls = coming.last(), access.NewLevelMasks(byLevel), sets.PostingsOf(walls)
-	h.wideWalls = wideWallsOf(h.walls, size)
+	h.wideWalls, h.departures = wideWallsOf(h.walls, size), sets.PostingsOf(departures)
 	return h
 }
 

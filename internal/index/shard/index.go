@@ -27,7 +27,7 @@ type index struct {
 
 	granted []grant
 	moved   []access.Group
-	changed []uint32 // slots whose levels, walls, expiries or retractions have changed
+	changed []uint32 // slots whose levels, walls, departures, expiries or retractions have changed
 	killed  int
 }
 

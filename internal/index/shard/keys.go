@@ -20,7 +20,8 @@ func (s *Shard) sweepNames() {
 	if s.docNames.SweepDue(len(s.docs)) {
 		s.docNames.Sweep(func(key docKey) bool {
 			_, stored := s.docs[key]
-			return stored || slices.ContainsFunc(lists, func(rules *sets.Multimap) bool { return len(rules.Get(key)) > 0 })
+			return stored || len(s.docDepartures.Get(key)) > 0 ||
+				slices.ContainsFunc(lists, func(rules *sets.Multimap) bool { return len(rules.Get(key)) > 0 })
 		})
 	}
 	if s.folderNames.SweepDue(s.folders.Nested + len(s.folders.Limited)) {

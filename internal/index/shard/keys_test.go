@@ -28,10 +28,6 @@ func TestNamesWithOneHashAreKeptApart(t *testing.T) {
 		w.set("folder:"+itsTwin, keys.Blocked, "user:ana", true)
 		w.grant("folder:"+oneName, "user:ana")
 		require.Equal(t, 4, w.count("user:ana"))
-
-		q := w.query(10, "user:ana")
-		q.ClosedFolders = [][]byte{[]byte(itsTwin)}
-		w.check(q)
 	})
 	t.Run("principals", func(t *testing.T) {
 		w := newTwin(t, 1, small)

@@ -51,13 +51,18 @@ func (q *searcher) scan(runs []sets.Run, tag uint32, mostRefusals int) bool {
 
 // dropHidden sets q.slots to the documents in the runs that are not known to be hidden, and counts them.
 func (q *searcher) dropHidden(runs []sets.Run) (documents int) {
+	return q.dropMarked(runs, func(slots sets.Bitmap) { q.part.hidden.mark(slots, q.principals.Members, q.req.Level, q.req.Time) })
+}
+
+// dropMarked is dropHidden for the slots that mark sets, unless they have changed since the index was made.
+func (q *searcher) dropMarked(runs []sets.Run, mark func(slots sets.Bitmap)) (documents int) {
 	p, size := q.part, int(q.part.Size())
 	q.planned, q.hidden = q.planned.Cleared(size), q.hidden.Cleared(size)
 	for _, r := range runs {
 		q.planned.SetSpan(p.SlotsOf(r))
 	}
 	q.applyRules()
-	p.hidden.mark(q.hidden, q.principals.Members, q.req.Level, q.req.Time)
+	mark(q.hidden)
 	for _, slot := range p.changed {
 		q.hidden.ClearSpan(sets.Span{Start: slot, End: slot + 1})
 	}
@@ -70,11 +75,14 @@ func (q *searcher) dropHidden(runs []sets.Run) (documents int) {
 
 // rowsOfSlots returns the rows of q.slots.
 func (q *searcher) rowsOfSlots() []sets.Run {
-	runs := q.set.Runs[:0]
+	q.set.Runs = q.appendRowsOfSlots(q.set.Runs[:0])
+	return q.set.Runs
+}
+
+func (q *searcher) appendRowsOfSlots(runs []sets.Run) []sets.Run {
 	for _, s := range q.slots {
 		runs = append(runs, sets.Run{Start: q.part.RowsOf(s.Start).Start, End: q.part.RowsOf(s.End - 1).End})
 	}
-	q.set.Runs = runs
 	return runs
 }
 

@@ -30,6 +30,8 @@ func (w world) changeRule() {
 		object = w.name("folder:f", w.folders)
 	}
 	switch n := w.rng.IntN(20); {
+	case w.departures && w.oneIn(3):
+		w.changeDeparture(object)
 	case w.limits && w.oneIn(3):
 		w.changeLimit(object)
 	case n < 8:
@@ -111,6 +113,9 @@ func (w world) randomQuery() *query {
 	}
 	q := w.query([]uint32{1, 5, 1000}[w.rng.IntN(3)], names...)
 	q.Level, q.Time = w.rng.Uint32N(5), w.rng.Int64N(5)
+	for w.departures && w.oneIn(3) {
+		q.hasLeft(w.name("group:g", w.people), w.rng.Int64N(3))
+	}
 	if w.oneIn(4) {
 		q.require("kind", w.name("", 4))
 	}
@@ -119,10 +124,6 @@ func (w world) randomQuery() *query {
 	}
 	if w.limits && q.Selection == nil && w.oneIn(3) {
 		q.Selection = &wire.Selection{Folders: [][]byte{[]byte(w.name("f", w.folders))}}
-	}
-	for w.oneIn(3) {
-		folder := w.name("f", w.folders)
-		q.closed, q.ClosedFolders = append(q.closed, "folder:"+folder), append(q.ClosedFolders, []byte(folder))
 	}
 	if w.oneIn(3) {
 		for _, h := range w.visible(q) {
@@ -153,6 +154,7 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 			}
 			twin := newTwinIn(t, space, seed, tuning)
 			twin.wallsOnly, twin.limits = seed >= 30 && seed < 42, seed >= 38
+			twin.departures = seed%5 < 2
 			w := world{twin, 20 << (seed % 4), 3 + int(seed%3)*40, 3 + int(seed%5)*3, seed%7 < 3}
 			found, best := 0, 0
 			search := func() {

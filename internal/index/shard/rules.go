@@ -8,7 +8,7 @@ import (
 )
 
 // ApplyRules takes in changes to the permission store, in order. It ignores
-// those that are about neither folders nor documents. After an error, the ops
+// those that are about users and groups. After an error, the ops
 // before the malformed one have been applied.
 func (s *Shard) ApplyRules(ops []*wire.Op) error {
 	if len(ops) == 0 {
@@ -42,17 +42,25 @@ func (s *Shard) apply(ops []*wire.Op) error {
 	var pace pace.Pacer
 	for _, op := range ops {
 		pace.Step(16)
-		if len(op.Key) >= 2 && keys.BucketOf(op.Key) > keys.Folders {
+		if len(op.Key) >= 2 && keys.BucketOf(op.Key) > keys.Principals {
 			continue
 		}
 		fact, err := keys.ParseFact(op.Key, op.Value)
 		if err != nil {
 			return err
 		}
-		if fact.Bucket == keys.Folders {
+		switch {
+		case fact.Relation == keys.Frozen && op.Deleted:
+			s.frozen.Free(fact.Owner)
+		case fact.Relation == keys.Frozen:
+			err = s.frozen.Set(fact.Owner, fact.Record)
+		case fact.Bucket == keys.Folders:
 			s.applyToFolder(fact, !op.Deleted)
-		} else {
+		case fact.Bucket < keys.Folders:
 			s.applyToDoc(fact, !op.Deleted)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -61,8 +69,10 @@ func (s *Shard) apply(ops []*wire.Op) error {
 func (s *Shard) commitRules() {
 	s.folderRules.Commit(nil)
 	s.folderRequires.Commit(func(id uint64) { s.folders.SetRequires(access.FolderID(id), len(s.folderRequires.Get(id)) > 0) })
+	s.folderDepartures.Commit(func(id uint64) { s.folders.SetDeparted(access.FolderID(id), len(s.folderDepartures.Get(id)) > 0) })
 	refresh := func(key docKey) { s.setDoc(key, s.doc(key)) }
 	s.walls.Commit(refresh)
+	s.docDepartures.Commit(refresh)
 	s.required.Commit(refresh)
 	s.timed.Commit(refresh)
 	s.viewers.Commit(refresh)
@@ -85,6 +95,9 @@ func (s *Shard) applyToFolder(fact keys.Fact, present bool) {
 		s.folderEnds.set(uint64(id), stage(access.End), fact.Until, present)
 	case keys.Requires:
 		s.folderRequires.Stage(uint64(id), s.principalNames.Add(fact.Target), present)
+	case keys.Departure:
+		s.hasDepartures.Store(true)
+		s.folderDepartures.Stage(uint64(id), s.frozen.Key(fact.Target), present)
 	case keys.NoInherit:
 		s.folders.SetPrivate(id, present)
 	case keys.Parent:
@@ -121,6 +134,12 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 		s.docEnds.set(key, principal, fact.Until, present)
 	case keys.Requires:
 		s.required.Stage(key, s.principalNames.Add(fact.Target), present)
+	case keys.Departure:
+		s.hasDepartures.Store(true)
+		s.docDepartures.Stage(key, s.frozen.Key(fact.Target), present)
+		if seg != nil {
+			seg.noteChange(d.slot)
+		}
 	case keys.NoInherit:
 		d.private = present
 		s.setDoc(key, d)

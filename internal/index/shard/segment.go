@@ -85,6 +85,7 @@ const (
 	wallsOnlyParent
 	private
 	hasLimits
+	hasDepartures
 )
 
 func (s state) is(flag state) bool      { return s&flag != 0 }
@@ -108,6 +109,9 @@ func (s *Shard) stateOf(key docKey, d doc) state {
 	}
 	if len(s.walls.Get(key)) > 0 {
 		st |= hasWalls
+	}
+	if s.hasDepartures.Load() && len(s.docDepartures.Get(key)) > 0 {
+		st |= hasDepartures
 	}
 	if len(s.retracted.Get(key)) > 0 {
 		st |= hasRetractions

@@ -97,6 +97,8 @@ type twin struct {
 	wallsOnly bool
 	// limits gives a world required groups, ends and "inherit false".
 	limits bool
+	// departures gives a world those.
+	departures bool
 
 	// engine and alone belong to similarityAlone.
 	engine vector.Searcher
@@ -104,6 +106,7 @@ type twin struct {
 
 	facts    map[string]*wire.Op // by key
 	required map[string][]string // the groups that each object has ever required
+	frozen   map[string]*wire.Frozen
 	pending  []*wire.Op
 	versions map[string]*wire.Version
 }
@@ -117,6 +120,7 @@ func newTwinIn(t *testing.T, space embed.Space, seed uint64, tuning tuning) *twi
 		space: space,
 		t:     t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), source: &memory{}, tuning: tuning,
 		facts: map[string]*wire.Op{}, required: map[string][]string{}, versions: map[string]*wire.Version{},
+		frozen: map[string]*wire.Frozen{},
 	}
 	w.shard = open(w.dir, w.space, w.source, quiet, tuning)
 	w.shard.Settle()
@@ -245,7 +249,7 @@ func (w *twin) chain(object string) (chain []string, granting int) {
 type query struct {
 	*wire.ShardSearchRequest
 	names  []string
-	closed []string
+	left   map[string]int64 // the epoch of each group that the user has left
 	filter map[string]string
 	where  metadata.Where
 }
@@ -285,7 +289,11 @@ func (w *twin) permits(q *query, doc string) (viewer bool) {
 				return false
 			}
 		}
-		if w.facts[string(keys.FactKey(object, keys.NoInherit, keys.InheritSubject))] != nil || slices.Contains(q.closed, object) {
+		isKeptOut := w.isKeptOut(q, object)
+		if isKeptOut && i == 0 {
+			return false
+		}
+		if w.facts[string(keys.FactKey(object, keys.NoInherit, keys.InheritSubject))] != nil || isKeptOut {
 			granting = min(granting, i+1)
 		}
 		for _, name := range q.names {
@@ -295,7 +303,7 @@ func (w *twin) permits(q *query, doc string) (viewer bool) {
 			if end := w.facts[string(keys.FactKey(object, keys.ViewerEnd, name))]; end != nil && q.Time >= keys.ParseEnd(end.Value) {
 				continue
 			}
-			if i < granting && w.facts[string(keys.FactKey(object, keys.Viewer, name))] != nil && !slices.Contains(q.closed, object) {
+			if i < granting && w.facts[string(keys.FactKey(object, keys.Viewer, name))] != nil {
 				viewer = true
 			}
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/pace"
@@ -19,7 +20,10 @@ type Update struct {
 func (u Update) content() content.Key { return content.Key{Doc: u.Doc, ID: u.Version.Content} }
 
 func (u Update) expires() int64 {
-	if u.Version.Expires == nil {
+	switch {
+	case len(u.Version.PresentIds) > 0: // an old id that release 0.3.1 left in service, which nobody reads
+		return math.MinInt64
+	case u.Version.Expires == nil:
 		return never
 	}
 	return *u.Version.Expires

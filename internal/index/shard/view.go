@@ -17,6 +17,7 @@ type view struct {
 	parts []part
 	// crowded joins what the parts' folder maps have by that name.
 	crowded sets.Bitmap
+	probed  []probedFolder
 }
 
 // A part is a segment with its index as of one view.
@@ -56,6 +57,7 @@ func (s *Shard) publish() {
 		v.parts[i] = part{seg.Catalog, seg.index, seg}
 		s.count(seg, stats)
 	}
+	v.probed = probeFolders(v)
 	s.stats.Store(stats)
 	if old := s.view.Swap(v); old != nil {
 		old.release()

@@ -154,7 +154,9 @@ type FrozenRules struct {
 	// Of revocations and ends: that document or folder, as "type:id".
 	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Sorted by principal.
-	Rules         []*FrozenRule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	Rules []*FrozenRule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	// Of viewers: the record that these are a difference from. The first that has a principal decides, and an end of 0 removes it.
+	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *FrozenRules) GetRules() []*FrozenRule {
 		return x.Rules
 	}
 	return nil
+}
+
+func (x *FrozenRules) GetBase() string {
+	if x != nil {
+		return x.Base
+	}
+	return ""
 }
 
 type FrozenRule struct {
@@ -662,10 +671,11 @@ const file_picket_wire_departures_proto_rawDesc = "" +
 	"exclusions\x18\x01 \x03(\tR\n" +
 	"exclusions\x12\x18\n" +
 	"\aviewers\x18\x02 \x03(\tR\aviewers\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\"T\n" +
+	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\"h\n" +
 	"\vFrozenRules\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12-\n" +
-	"\x05rules\x18\x02 \x03(\v2\x17.picket.wire.FrozenRuleR\x05rules\"\x8d\x01\n" +
+	"\x05rules\x18\x02 \x03(\v2\x17.picket.wire.FrozenRuleR\x05rules\x12\x12\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"\x8d\x01\n" +
 	"\n" +
 	"FrozenRule\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +

@@ -180,7 +180,7 @@ func (r sampleRechecker) Recheck(c *fanout.Candidate) {
 	} else if r.snap.AllowsSome(c.Key) {
 		c.DropChunk()
 	} else {
-		dropDocument(r.snap, c)
+		c.DropDocument()
 	}
 }
 

@@ -106,12 +106,8 @@ func (n fakeShard) drawSamples(
 // mayOffer reports whether a chunk is visible as far as its shard knows, or has been told.
 func mayOffer(req *wire.ShardSearchRequest, f file, chunk uint32) bool {
 	id := f.blob.Key().ID
-	return f.shows(chunk) && !slices.Contains(req.Skip, id) && !isInClosedFolder(req, f) &&
+	return f.shows(chunk) && !slices.Contains(req.Skip, id) &&
 		!slices.ContainsFunc(req.SkipChunks, func(ref *wire.ChunkRef) bool { return ref.Content == id && ref.Chunk == chunk })
-}
-
-func isInClosedFolder(req *wire.ShardSearchRequest, f file) bool {
-	return slices.ContainsFunc(req.ClosedFolders, func(folder []byte) bool { return string(folder) == f.folder })
 }
 
 // isAskedFor holds a match to a search's floor, or to a listing's spelling.

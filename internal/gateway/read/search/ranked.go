@@ -118,7 +118,7 @@ func (s *rankedSearch) drop(snap *gate.Snapshot, c *fanout.Candidate) {
 		s.dropChunk(c)
 		return
 	}
-	dropDocument(snap, c)
+	c.DropDocument()
 }
 
 func (s *rankedSearch) topUp(ctx context.Context, v *verdict) {

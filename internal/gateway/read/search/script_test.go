@@ -430,7 +430,7 @@ func (n fakeShard) propose(req *wire.ShardSearchRequest) (found []*wire.Candidat
 		n.tamper(req)
 	}
 	for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
-		if f := n.states[n.indexed][doc]; n.has(doc) && wantsDocument(req, doc, f) && (!n.isFaithful || !isInClosedFolder(req, f)) {
+		if f := n.states[n.indexed][doc]; n.has(doc) && wantsDocument(req, doc, f) {
 			found = append(found, wantedChunks(req, doc, f)...)
 		}
 	}

@@ -183,7 +183,7 @@ func (r surveyRechecker) Recheck(c *fanout.Candidate) {
 		c.DropChunk()
 	default:
 		r.noteIfPatched(r.Snapshot, c.Key)
-		dropDocument(r.Snapshot, c)
+		c.DropDocument()
 	}
 }
 
