@@ -11,13 +11,21 @@ import (
 const (
 	messageHeader, schemaFields                          = 2, 1
 	fieldName, fieldType, fieldChildren, fieldProperties = 0, 2, 5, 6
+	fieldTypeDetails, timestampZone                      = 3, 1
 	propertyKey, propertyValue                           = 0, 1
 
-	arrowDuration = 18
+	arrowTimestamp, arrowDuration = 10, 18
 )
 
-// findCounts returns the columns whose integers count some unit of time, which only the file's Arrow schema says.
-func findCounts(table *parquet.File) (counts map[string]bool, err error) {
+// An arrowColumn is what only the file's Arrow schema says of a column, and of the fields within it.
+type arrowColumn struct {
+	// countsTime says that some integers count a unit of time.
+	countsTime bool
+	// Timestamps that have a zone are stored in UTC, also as INT96.
+	hasZonedTimes, hasLocalTimes bool
+}
+
+func readArrowSchema(table *parquet.File) (columns map[string]arrowColumn, err error) {
 	defer recoverDamage(&err)
 	encoded, ok := table.Lookup("ARROW:schema")
 	if !ok {
@@ -32,18 +40,23 @@ func findCounts(table *parquet.File) (counts map[string]bool, err error) {
 	}
 	raw = raw[4:] // its length
 	message := arrowTable{flatbuffers.Table{Bytes: raw, Pos: flatbuffers.GetUOffsetT(raw)}}
-	counts, budget := map[string]bool{}, len(raw) // a damaged schema may have a cycle
+	columns, budget := map[string]arrowColumn{}, len(raw) // a damaged schema may have a cycle
 	for _, column := range message.at(message.slot(messageHeader)).list(schemaFields) {
 		for left := []arrowTable{column}; len(left) > 0; left = left[1:] {
 			if left = append(left, left[0].list(fieldChildren)...); len(left) > budget {
 				return nil, errDamaged("its Arrow schema has no end")
 			}
-			if budget--; left[0].countsTime() {
-				counts[column.text(fieldName)] = true
+			budget--
+			c, field := columns[column.text(fieldName)], left[0]
+			c.countsTime = c.countsTime || field.countsTime()
+			if field.isOfType(arrowTimestamp) {
+				isZoned := field.at(field.slot(fieldTypeDetails)).text(timestampZone) != ""
+				c.hasZonedTimes, c.hasLocalTimes = c.hasZonedTimes || isZoned, c.hasLocalTimes || !isZoned
 			}
+			columns[column.text(fieldName)] = c
 		}
 	}
-	return counts, nil
+	return columns, nil
 }
 
 type arrowTable struct{ flatbuffers.Table }
@@ -54,7 +67,11 @@ func (t arrowTable) countsTime() bool {
 			return true
 		}
 	}
-	return t.slot(fieldType) != t.Pos && t.GetByte(t.slot(fieldType)) == arrowDuration
+	return t.isOfType(arrowDuration)
+}
+
+func (t arrowTable) isOfType(kind byte) bool {
+	return t.slot(fieldType) != t.Pos && t.GetByte(t.slot(fieldType)) == kind
 }
 
 // slot returns where a field is, or the table's own position if it is absent.

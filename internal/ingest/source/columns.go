@@ -32,7 +32,7 @@ var columnAliases = map[string]string{"document_id": "id", "embedding": "vector"
 
 // findColumns returns a column for each leaf of the schema.
 func findColumns(table *parquet.File, options Options) ([]column, error) {
-	counts, err := findCounts(table)
+	arrow, err := readArrowSchema(table)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 		}
 		source[name] = path[0]
 		leaf.Path = path // Lookup keeps only its last part
-		zone := zoneOf(table, leaf, options.Zone)
+		zone := zoneOf(table, leaf, arrow[path[0]], options.Zone)
 		c, takes := columnFor(name, leaf, zone)
 		if i := slices.IndexFunc(options.Metadata, named); i >= 0 && takes == "" {
 			c, takes = valueColumn(options.Metadata[i], leaf, zone, ofDocument), takesValues
@@ -74,7 +74,7 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 		case takes == "":
 			c = onlyNulls(fmt.Errorf("the column %q is unknown; unless it ends or restricts any document, pass --ignore-column %[1]q, "+
 				"or keep it with --metadata or --chunk-metadata", path[0]))
-		case counts[path[0]] || isInterval(leaf.Node.Type()):
+		case arrow[path[0]].countsTime || isInterval(leaf.Node.Type()):
 			c = onlyNulls(fmt.Errorf("the column %q holds periods or durations; store them as strings, or as numbers of a known unit", path[0]))
 		case c == nil:
 			c = onlyNulls(fmt.Errorf("the column %q holds %s, and must hold %s",
@@ -89,9 +89,10 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 }
 
 // zoneOf returns the zone of a column's times, given the operator's. Spark writes INT96 in UTC, and names itself in the footer.
-func zoneOf(table *parquet.File, leaf parquet.LeafColumn, given *time.Location) *time.Location {
+func zoneOf(table *parquet.File, leaf parquet.LeafColumn, arrow arrowColumn, given *time.Location) *time.Location {
 	isSparks := func(entry format.KeyValue) bool { return strings.HasPrefix(entry.Key, "org.apache.spark.") }
-	if leaf.Node.Type().Kind() == parquet.Int96 && slices.ContainsFunc(table.Metadata().KeyValueMetadata, isSparks) {
+	isInUTC := arrow.hasZonedTimes && !arrow.hasLocalTimes || slices.ContainsFunc(table.Metadata().KeyValueMetadata, isSparks)
+	if leaf.Node.Type().Kind() == parquet.Int96 && isInUTC {
 		return time.UTC
 	}
 	return given

@@ -33,6 +33,9 @@ func Parquet(path string, options Options) Source {
 		if err := checkUnits(table.Metadata().Schema); err != nil {
 			return g.at.Wrap(err)
 		}
+		if err := checkPartitions(path, table.Schema(), options); err != nil {
+			return g.at.Wrap(err)
+		}
 		if g.columns, err = findColumns(table, options); err != nil {
 			return g.at.Wrap(err)
 		}

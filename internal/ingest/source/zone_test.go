@@ -44,3 +44,13 @@ func TestATimeOfDayNeedsAZone(t *testing.T) {
 		require.ErrorContains(t, err, "Europe/Berlin")
 	}
 }
+
+func TestAnINT96ThatHasAZoneIsNotShiftedByTheOperators(t *testing.T) {
+	newYork, err := dates.ParseZone("America/New_York")
+	require.NoError(t, err)
+	for _, zone := range []*time.Location{nil, newYork} {
+		items, err := readAll(Parquet("testdata/zoned-int96.parquet", Options{Zone: zone}))
+		require.NoError(t, err)
+		require.EqualValues(t, 1893499200, items[0].GetExpiresAt().GetSeconds())
+	}
+}

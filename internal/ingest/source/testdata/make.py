@@ -34,6 +34,8 @@ write("ids", {
 five = datetime.datetime(2030, 12, 31, 17)
 write("local-time", {"id": ["a"], "expires_at": [five]})
 write("int96", {"id": ["a"], "expires_at": [five]}, use_deprecated_int96_timestamps=True)
+noon = pa.array([1893499200 * 10**6], pa.timestamp("us", "America/New_York"))
+write("zoned-int96", {"id": ["quote"], "text": ["The quote stands until noon."], "expires_at": noon}, flavor="spark", compression="none", use_dictionary=False, write_statistics=False)
 
 duckdb.sql("copy (select 'a' id, null title, null vector, null metadata, null expires_at, null notes) to 'nulls.parquet'")
 
