@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -18,6 +20,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/base/header"
 	"larkmoor.example/picket/internal/base/refusal"
 )
 
@@ -48,14 +51,10 @@ func newBalancer(config Config) (*balancer, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("client: Config.URLs names no gateway")
 	}
-	reads, err := newTransport(config)
-	if err != nil {
+	if _, err := readAuthorities(config.CAFile); err != nil {
 		return nil, err
 	}
-	writes, err := newTransport(config)
-	if err != nil {
-		return nil, err
-	}
+	reads, writes := newTransport(config), newTransport(config)
 	patience := cmp.Or(max(config.Patience, 0), 20*time.Millisecond)
 	b := &balancer{
 		reads: newReadQueue(cmp.Or(max(config.MaxReads, 0), readsPerGateway*len(config.URLs))),
@@ -77,17 +76,21 @@ func newBalancer(config Config) (*balancer, error) {
 	return b, nil
 }
 
-func newTransport(config Config) (*http.Transport, error) {
-	secure := &tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: 10 * time.Second},
-		Config:    &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
-	}
+func newTransport(config Config) *http.Transport {
+	base := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if config.GRPC {
-		secure.Config.NextProtos = []string{"h2"}
+		base.NextProtos = []string{"h2"}
+	}
+	dialTLS := func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		secure := &tls.Dialer{NetDialer: &net.Dialer{Timeout: 10 * time.Second}, Config: base.Clone()}
+		if secure.Config.RootCAs, err = readAuthorities(config.CAFile); err != nil { // each time, since the CA may be replaced
+			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+		}
+		return secure.DialContext(ctx, network, address)
 	}
 	transport := &http.Transport{
 		DialContext:         fewAtATime((&net.Dialer{Timeout: 5 * time.Second}).DialContext),
-		DialTLSContext:      fewAtATime(secure.DialContext),
+		DialTLSContext:      fewAtATime(dialTLS),
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     time.Minute,
 		ReadBufferSize:      16 << 10,
@@ -98,18 +101,23 @@ func newTransport(config Config) (*http.Transport, error) {
 	transport.Protocols.SetHTTP1(!config.GRPC)
 	transport.Protocols.SetHTTP2(config.GRPC)
 	transport.Protocols.SetUnencryptedHTTP2(config.GRPC)
-	if config.CAFile == "" {
-		return transport, nil
+	return transport
+}
+
+// readAuthorities returns nil, for the system's, if there is no file.
+func readAuthorities(file string) (*x509.CertPool, error) {
+	if file == "" {
+		return nil, nil
 	}
-	certificates, err := os.ReadFile(config.CAFile)
+	certificates, err := os.ReadFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("client: %w", err)
 	}
-	secure.Config.RootCAs = x509.NewCertPool()
-	if !secure.Config.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("client: %s holds no PEM certificate", config.CAFile)
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("client: %s holds no PEM certificate", file)
 	}
-	return transport, nil
+	return pool, nil
 }
 
 // Do implements connect.HTTPClient.
@@ -124,6 +132,8 @@ func (b *balancer) Do(req *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 		defer leave()
+	} else {
+		req.Header.Set(header.Call, cryptorand.Text())
 	}
 	req.Header["Authorization"] = *b.authorization.Load()
 	// Never sent. It lets net/http repeat a call whose idle connection had just been closed.

@@ -70,6 +70,8 @@ type outcome struct {
 	gateway int
 	resp    *http.Response
 	err     error
+	// wasResent says that net/http sent the request again, since a connection broke under it.
+	wasResent bool
 }
 
 func newCall(b *balancer, policy policy, req *http.Request, body []byte) *call {
@@ -133,6 +135,9 @@ func (c *call) final(got *outcome) bool {
 		a.copies--
 	} else {
 		a.running = false
+	}
+	if got.wasResent && c.isWrite {
+		c.unsure, c.reached = true, true
 	}
 	if got.err == nil && c.learnBasis(got.resp) {
 		if c.overtaken++; c.overtaken == 1 {
@@ -258,14 +263,14 @@ func (c *call) send(call context.Context, gateway int, req *http.Request) {
 		ctx, done = lingering(call)
 		defer done()
 	}
-	resp, err := c.gateways[gateway].send(ctx, c.transport, req, c.body) //nolint:bodyclose // it is in memory
+	resp, wasResent, err := c.gateways[gateway].send(ctx, c.transport, req, c.body) //nolint:bodyclose // it is in memory
 	// An attempt that outlived its call may have sat through a pause, which says nothing of the gateway's speed now.
 	if err == nil && resp.StatusCode == http.StatusOK && call.Err() == nil &&
 		req.URL.Path == picketv1connect.SearchServiceSearchProcedure {
 		c.gateways[gateway].usual.Add(now()-began, slowest)
 	}
 	select {
-	case c.outcomes <- outcome{gateway: gateway, resp: resp, err: err}:
+	case c.outcomes <- outcome{gateway: gateway, resp: resp, err: err, wasResent: wasResent}:
 	case <-call.Done():
 	}
 }

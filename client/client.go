@@ -38,7 +38,7 @@ type Config struct {
 	URLs []string
 	// Key is the bearer credential. Spaces and line ends around it are dropped.
 	Key string
-	// CAFile is a PEM file of the certificates to trust. Empty means the system's.
+	// CAFile is a PEM file of the certificates to trust. It is read for each new connection. Empty means the system's.
 	CAFile string
 
 	// JSON sends JSON instead of binary protobuf.

@@ -74,27 +74,30 @@ func (g *gateway) cost() time.Duration {
 // stalls halfway through is a failed attempt like any other.
 func (g *gateway) send(
 	ctx context.Context, via http.RoundTripper, original *http.Request, body []byte,
-) (*http.Response, error) {
+) (_ *http.Response, wasResent bool, _ error) {
 	defer g.inFlight.Add(-1)
 	req := original.WithContext(ctx)
 	req.URL, req.Host = g.url.JoinPath(original.URL.Path), ""
 	req.ContentLength = int64(len(body))
-	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	req.GetBody = func() (io.ReadCloser, error) { // RoundTrip itself calls it
+		wasResent = true
+		return io.NopCloser(bytes.NewReader(body)), nil
+	}
 	req.Body = io.NopCloser(bytes.NewReader(body))
 	resp, err := via.RoundTrip(req)
 	if err != nil {
-		return nil, err
+		return nil, wasResent, err
 	}
 	answer, err := readBody(resp.Body, resp.ContentLength)
 	if err != nil {
-		return nil, err
+		return nil, wasResent, err
 	}
 	resp.Body = io.NopCloser(bytes.NewReader(answer))
 	if g.silence(0) > secondChance { // at one call a second, one slow answer would count against it for a minute
 		g.usual.Set(g.usual.Get() / 2)
 	}
 	g.heard.Store(int64(now()))
-	return resp, nil
+	return resp, wasResent, nil
 }
 
 // readBody reads and closes a body whose length may be unknown (negative).

@@ -88,6 +88,11 @@ func TestARepeatsRefusalDoesNotSayThatNothingWasDone(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			_, _, err := writeThrough(t, lost, refused)
 			require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+			_, _, err = writeThrough(t, func(req *http.Request) (*http.Response, error) {
+				_, _ = req.GetBody() // as net/http does when a connection that it has used before breaks
+				return refused(req)
+			})
+			require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 			code, _, err := writeThrough(t, unreached, refused)
 			require.NoError(t, err)
 			require.Equal(t, want, code)

@@ -92,6 +92,7 @@ func (g *gateway) routes() http.Handler {
 			connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(g.refuseUndecoded),
 			connect.UnaryInterceptorFunc(refuseUnparsed),
 			connect.UnaryInterceptorFunc(snapshotOnce), connect.UnaryInterceptorFunc(g.writes.SendBasis),
+			connect.UnaryInterceptorFunc(g.writes.NameCall),
 			connect.UnaryInterceptorFunc(g.reads.TimeSearches),
 			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize), connect.UnaryInterceptorFunc(g.unlessFenced),
 			connect.UnaryInterceptorFunc(g.writes.PacePuts),

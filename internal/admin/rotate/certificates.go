@@ -142,6 +142,9 @@ func (r *certificateRotation) finishCA(ctx context.Context) (err error) {
 	if err := r.replaceAll(ctx); err != nil {
 		return err
 	}
+	if len(r.skipped) > 0 { // they may be running, out of the operator's reach, and then only the old CA vouches for them
+		return errors.New("no node has answered, so the old CA is still trusted beside the new one")
+	}
 	// The nodes come first. While this directory still trusts two CAs, the command can be run again.
 	req, err := r.ca.TrustRequest(r.ca.Certificate())
 	if err != nil {

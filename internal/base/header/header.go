@@ -9,6 +9,9 @@ const Basis = "Picket-Basis"
 // NoBasis is the basis of a client that has had no answer yet.
 const NoBasis = "none"
 
+// Call is a random name that all the copies of one write have. It stands in for the request id of a write that has none.
+const Call = "Picket-Call"
+
 // SnapshotOnce asks a gateway, with any value, to leave the snapshot out of each
 // result of a search. It is the response's own, and a third of a short result.
 const SnapshotOnce = "Picket-Snapshot-Once"

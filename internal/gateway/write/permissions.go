@@ -112,6 +112,9 @@ func (svc *Service) knownDocuments(
 }
 
 func (svc *Service) WriteCredential(ctx context.Context, req *picketv1.CreateKeyRequest, entry *wire.RawWrite_Entry) (string, error) {
+	if req == nil {
+		req = standInFor(ctx, 1)
+	}
 	w, err := svc.newWrite(ctx, token.Permissions, req)
 	if err != nil {
 		return "", err

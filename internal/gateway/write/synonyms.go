@@ -23,14 +23,14 @@ func (svc *Service) WriteSynonyms(ctx context.Context, req *picketv1.WriteSynony
 		return nil, err
 	}
 	for attempt := 1; ; attempt++ {
-		resp, err := svc.replaceSynonyms(ctx, req)
+		resp, err := svc.replaceSynonyms(ctx, req, attempt)
 		if refusal.ReasonOf(err) != refusal.Conflict || attempt == synonymAttempts {
 			return resp, err
 		}
 	}
 }
 
-func (svc *Service) replaceSynonyms(ctx context.Context, req *picketv1.WriteSynonymsRequest) (*picketv1.WriteSynonymsResponse, error) {
+func (svc *Service) replaceSynonyms(ctx context.Context, req *picketv1.WriteSynonymsRequest, attempt int) (*picketv1.WriteSynonymsResponse, error) {
 	list, stored, err := svc.storedSynonyms(ctx)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func (svc *Service) replaceSynonyms(ctx context.Context, req *picketv1.WriteSyno
 	value, err := next.MarshalVT()
 	if err == nil { // also if nothing changes, so that no late copy of an earlier write can undo this one
 		entry := &wire.RawWrite_Entry{Key: keys.SynonymsKey, Value: value, Delete: len(value) == 0, Expected: append([]byte{}, stored...)}
-		_, err = svc.WriteCredential(ctx, nil, entry)
+		_, err = svc.WriteCredential(ctx, standInFor(ctx, attempt), entry)
 	}
 	return &picketv1.WriteSynonymsResponse{
 		Added: synonym.Without(next, list), Removed: synonym.Without(list, next), Total: uint32(len(next.Rules)),

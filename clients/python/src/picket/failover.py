@@ -5,6 +5,7 @@ import contextlib
 import functools
 import random
 import ssl
+import uuid
 from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass, field
 from time import monotonic
@@ -164,6 +165,8 @@ class Call:
     overtaken: int = 0
     """Counts the refusals for a stale basis. The time for repeating runs from the first."""
     first_overtaken: float = 0.0
+    name: str = field(default_factory=lambda: uuid.uuid4().hex)
+    """Stands in for the request id of a write that has none."""
 
     async def run(self) -> httpx.Response:
         try:
@@ -240,6 +243,7 @@ class Call:
         if self.policy.is_write:
             # Every copy gets its basis here, while the caller waits, so none knows of what was written afterwards.
             headers["Picket-Basis"] = self.balancer.basis
+            headers["Picket-Call"] = self.name
         self.tried.add(gateway)
         self.last_sent = monotonic()
         self.running[asyncio.create_task(gateway.send(via, self.path, self.body, headers))] = gateway, self.last_sent
