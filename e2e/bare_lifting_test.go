@@ -26,7 +26,10 @@ func TestAQuickBarePutLiftsNothingThatWasClosedSinceItArrived(t *testing.T) {
 	}))
 	byPut := races["put-expiry"]
 	byPut.close = putting(func(d *pb.Document) { d.ExpiresAt = timestamppb.New(time.Now().Add(-time.Hour)) })
-	for name, r := range map[string]race{"put-expiry": races["put-expiry"], "reinstate": races["reinstate"], "expiry-by-put": byPut} {
+	newerText := race{before: []string{granted}, late: putting(func(*pb.Document) {}), close: putting(func(d *pb.Document) { d.Chunks[0].Text = "final" })}
+	for name, r := range map[string]race{
+		"put-expiry": races["put-expiry"], "reinstate": races["reinstate"], "expiry-by-put": byPut, "newer-text": newerText,
+	} {
 		service.SetFault(func(http.ResponseWriter, *http.Request, embedtest.Request) bool { return false })
 		ctx := s.ctx()
 		r.prepare(s, name)
@@ -39,6 +42,10 @@ func TestAQuickBarePutLiftsNothingThatWasClosedSinceItArrived(t *testing.T) {
 			return false
 		})
 		assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(r.late(ctx, bare(t, c, 0), name)), name)
-		assert.Nil(t, s.get(name, name), name)
+		if served := s.get(name, name); name == "newer-text" {
+			assert.Equal(t, "final", served.GetDocument().GetChunks()[0].GetText())
+		} else {
+			assert.Nil(t, served, name)
+		}
 	}
 }

@@ -29,10 +29,9 @@ import (
 //     gateway tries a newer one only if the caller is still connected after that was learned.
 //
 // A proxy may keep the connection of a caller that has gone. So a bare write gets no newer basis than the store's point
-// when the request reached this host. Only writes that replace whole records may, or of concurrent ones all but one would fail.
+// when the request reached this host. Only those that replace the directory's records, and open nothing, may.
 // Even those may not if they arrived during a stall, however short.
 // If such a write has been held up for longer than a caller would surely wait, it gets what the gateway knew as it read the request.
-// However quick it is, it gets none that would let it lift an expiry or a retraction made since (basis_documents.go).
 //
 // A request may have lain unread through a stall of the gateway, and its caller may have
 // gone long ago. So "shortly before" is counted in ticks, which stand still in a stall,
@@ -259,7 +258,7 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 	case sockets.HungUp(ctx) || w.past.stalledSince(w.arrival.before, time.Now()):
 		return refusal.Unavailable(refusal.CatchingUp, "this gateway has stalled, and %s: send it again", refusal.Message(stale))
 	}
-	if !w.takesTurns() || w.arrival.inStall {
+	if !w.arrival.onlyRecords || w.arrival.inStall {
 		return w.baseOnLanding(ctx, stale)
 	}
 	if w.past.noteTurn(began, time.Now()); w.slow || w.past.turnHeldUpSince(w.arrival.read) {
@@ -267,20 +266,8 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 			return refusal.Unavailable(refusal.CatchingUp, "the write was held up, and %s: send it again", refusal.Message(stale))
 		}
 	}
-	if err := w.refuseToLift(ctx, token.PointOf(latest)); err != nil {
-		return err
-	}
 	w.command.Basis = latest
 	return nil
-}
-
-// takesTurns reports whether the write replaces whole records, so that whatever competes with it counts as a restriction.
-// A patch replaces only some keys, so it may not be laid over one that came after it.
-func (w *write) takesTurns() bool {
-	if isPatch(w.versions) {
-		return false
-	}
-	return w.arrival.onlyRecords || w.versions != nil && w.versions.Expire == nil && w.versions.Retention == nil && w.versions.Answer == nil
 }
 
 // baseOnLanding gives a bare write the newest basis that it can have.

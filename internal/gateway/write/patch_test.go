@@ -10,13 +10,6 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-func TestABarePatchIsNeverLaidOverALaterWrite(t *testing.T) {
-	for _, isPatch := range []bool{true, false} {
-		w := &write{versions: &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{{Patch: isPatch}}}}
-		require.Equal(t, !isPatch, w.takesTurns())
-	}
-}
-
 func TestARepeatedPatchStagesOnlyWhatWasCommitted(t *testing.T) {
 	planned, committed := &picketv1.Document{Title: "retracted"}, &picketv1.Document{Title: "corrected"}
 	read := func(context.Context, string, *wire.Version) (*picketv1.Document, error) { return committed, nil }
