@@ -128,10 +128,15 @@ func (d *Store) load(number uint32) error {
 		if err := d.syncFile(f.File, planted.On(planted.UnsyncedSalvage)); err != nil {
 			return err
 		}
-		if items, err = f.salvage(); err != nil {
+		var isWhole bool
+		if items, isWhole, err = f.salvage(); err != nil {
 			return err
 		}
-		d.list(f, items)
+		if isWhole {
+			d.list(f, items)
+		} else { // the next start tries again, since the error may pass
+			d.options.Log.Error("a part of a content file can't be read, and must come from another replica", "file", f.Name())
+		}
 	}
 	for _, it := range items {
 		d.set(it.Slot, it.entry)

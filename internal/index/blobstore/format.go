@@ -65,12 +65,35 @@ func appendRecord(dst []byte, tag Tag, blob []byte) []byte {
 }
 
 // salvage finds the sound records of a file that has no listing.
-func (f *file) salvage() ([]item, error) {
+func (f *file) salvage() (_ []item, isWhole bool, _ error) {
 	data := make([]byte, f.size)
-	if _, err := io.ReadFull(io.NewSectionReader(f, 0, f.size), data); err != nil {
-		return nil, err
+	isWhole, err := readAroundDamage(f, data)
+	if err != nil {
+		return nil, false, err
 	}
-	return findRecords(data, f.number)
+	items, err := findRecords(data, f.number)
+	return items, isWhole, err
+}
+
+// sectorSize is the most that one bad sector costs, since the kernel reads whole pages.
+const sectorSize = 4 << 10
+
+// readAroundDamage fills a sector that can't be read with ones, which no record or erasure has.
+func readAroundDamage(from io.ReaderAt, data []byte) (isWhole bool, _ error) {
+	if _, err := from.ReadAt(data, 0); !errors.Is(err, unix.EIO) {
+		return err == nil, err
+	}
+	isWhole = true
+	for at := 0; at < len(data); at += sectorSize {
+		sector := data[at:min(len(data), at+sectorSize)]
+		if _, err := from.ReadAt(sector, int64(at)); errors.Is(err, unix.EIO) {
+			isWhole = false
+			copy(sector, bytes.Repeat([]byte{0xff}, sectorSize))
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return isWhole, nil
 }
 
 // findRecords goes on past damage, which must not cost the records after it.

@@ -27,7 +27,7 @@ func salvageFile(dir string, number uint32, wanted func(Slot) bool, take func(co
 	defer f.close()
 	items, err := f.readListing()
 	if errors.Is(err, errNoListing) {
-		items, err = f.salvage()
+		items, _, err = f.salvage()
 	}
 	for i := 0; i < len(items) && err == nil; i++ {
 		if !wanted(items[i].Slot) {
