@@ -59,6 +59,8 @@ type Service struct {
 	// chain is nil until the store knows of it. problem then says why.
 	chain   atomic.Pointer[chain]
 	problem atomic.Pointer[string]
+	// hasFailed says that some chain has failed, or could not begin.
+	hasFailed atomic.Bool
 	// tidied is nil until the first pass. tidyNow asks for the next.
 	tidied  atomic.Pointer[tidyReport]
 	tidyNow chan struct{}

@@ -58,6 +58,7 @@ func (s *Service) keepChains(ctx context.Context) {
 		if s.witness.revision() == 0 {
 			s.problem.Store(new("waiting for a majority of the version store"))
 		} else if err := s.keepChain(ctx); err != nil && ctx.Err() == nil {
+			s.hasFailed.Store(true)
 			if old := s.problem.Swap(new(err.Error() + "; it tries again by itself")); *old != *s.problem.Load() {
 				s.Log.Error("the audit trail can't be written, so reads are refused", "cause", err)
 			}

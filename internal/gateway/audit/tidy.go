@@ -67,10 +67,13 @@ type pass struct {
 func (s *Service) keepTidy(ctx context.Context) {
 	t := newTidier(s)
 	for clock.Sleep(ctx, retryPause) {
-		if s.chain.Load() == nil { // until then, a new chain would look like one that a crash left open
-			continue
+		step := t.tidy
+		if s.chain.Load() == nil { // until there is one, a new chain would look like one that a crash left open
+			if step = t.makeRoom; !s.hasFailed.Load() {
+				continue
+			}
 		}
-		wait, err := t.tidy(ctx)
+		wait, err := step(ctx)
 		if err != nil && ctx.Err() == nil {
 			s.Log.Warn("tidying the audit trail will be tried again", "cause", err)
 		}
@@ -80,6 +83,15 @@ func (s *Service) keepTidy(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// makeRoom only deletes what has outlived the history, which takes no room. The disk may be too full for a new chain.
+func (t *tidier) makeRoom(ctx context.Context) (wait time.Duration, err error) {
+	anchors, err := trail.ReadAnchors(ctx, t.Stores[token.Versions])
+	if err == nil && anchors.Position.KeptAfter > 0 {
+		err = t.newPass(ctx, anchors, t.Node.Name).pruneAll(ctx)
+	}
+	return time.Second, err
 }
 
 // tidy returns how long to wait before the next time.

@@ -153,3 +153,6 @@ func (c *Cluster) Damage(name string, edit func(data []byte) []byte) {
 		return os.WriteFile(path, edit(data), 0o600)
 	}))
 }
+
+// PID returns the id of a node's process.
+func (c *Cluster) PID(name string) int { return c.process(name).PID() }
