@@ -48,6 +48,12 @@ func (c *Client) Restrict(ctx context.Context, command *wire.Command) (*wire.Out
 	return c.write(ctx, command, restricting)
 }
 
+// OnlyRestrict is Restrict for a command that opens nothing. It doesn't wait for a date: without one the leader dates it,
+// perhaps early but never late, and to have it too soon opens nothing.
+func (c *Client) OnlyRestrict(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
+	return c.write(ctx, command, onlyRestricting)
+}
+
 // Refuse is Write for a command that its sender has no room for. Only the leader can tell whether nothing was done, so that
 // refuses it at once, or gives the answer of an earlier copy.
 func (c *Client) Refuse(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
@@ -60,6 +66,7 @@ type urgency int
 const (
 	ordinary urgency = iota
 	restricting
+	onlyRestricting
 	unwanted
 	urgencies
 )
@@ -177,12 +184,12 @@ func (c *Client) doubt(term uint64) {
 // offer sends a command to the leader once, and waits for as long as it leads.
 func (c *Client) offer(ctx context.Context, way *route, command []byte, u urgency, ahead *Ahead) (*wire.Outcome, error) {
 	date, err := c.date()
-	if err != nil {
+	if err != nil && u != onlyRestricting {
 		return nil, err
 	}
 	leader, term, moved := c.knownLeader()
 	poll, witness := c.witness.Attest(&wire.PollRequest{})
-	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: date, Restricts: u == restricting, Unwanted: u == unwanted}, way.carrier(leader)
+	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: date, Restricts: u == restricting || u == onlyRestricting, Unwanted: u == unwanted}, way.carrier(leader)
 	if carrier != leader {
 		req.RelayTo = uint32(leader + 1)
 	}

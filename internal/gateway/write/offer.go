@@ -1,7 +1,9 @@
 package write
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"connectrpc.com/connect"
 
@@ -22,6 +24,11 @@ const (
 // restrictsDocuments reports whether a command of the version store may take text out of service. It takes nil too.
 func restrictsDocuments(cmd *wire.VersionCommand) bool {
 	return len(cmd.GetRetracts())+len(cmd.GetWithdrawals()) > 0 || cmd.GetExpire() != nil || cmd.GetRetention().GetPurge() != nil
+}
+
+// mayOpenDocuments counts any expiry that is still to come, since it may be later than the last.
+func mayOpenDocuments(cmd *wire.VersionCommand) bool {
+	return len(cmd.GetPuts()) > 0 || cmd.GetExpire().GetIds() != nil && cmp.Or(cmd.Expire.GetExpires(), math.MaxInt64) > cmd.Time
 }
 
 // offer gives the command to its store once. A request may make several writes, and a refusal for overload says that
@@ -57,7 +64,9 @@ func (w *write) offerWithinBudget(ctx context.Context) (*wire.Outcome, error) {
 }
 
 func (w *write) offerInTurn(ctx context.Context) (*wire.Outcome, error) {
-	if w.restricts {
+	if w.restricts && w.opensNothing {
+		return w.Stores[w.store].OnlyRestrict(ctx, w.command)
+	} else if w.restricts {
 		return w.Stores[w.store].Restrict(ctx, w.command)
 	}
 	done, err := w.Lanes.OpenGrant(ctx)

@@ -6,7 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -43,6 +46,7 @@ func (svc *Service) writePermissions(
 		return nil, err
 	}
 	w.command.Bulk, w.restricts = isBulk(req.Changes), slices.ContainsFunc(req.Changes, isRestriction)
+	w.opensNothing = !slices.ContainsFunc(req.Changes, func(c *picketv1.PermissionChange) bool { return !isRestriction(c) })
 	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
 	if protocol.InForce(wire.RulesProtocol) { // a replica of release 0.3.1 stops at this field
 		cmd.PastTime = svc.Follower.Fencer.PastTime()
@@ -120,5 +124,7 @@ func (svc *Service) WriteCredential(ctx context.Context, req *picketv1.CreateKey
 		return "", err
 	}
 	w.restricts = true // it may revoke a key, and no flood may keep the operator from making one
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	w.opensNothing = call != nil && call.Spec().Procedure == picketv1connect.CredentialServiceRevokeKeyProcedure
 	return w.commit(ctx, &wire.PermissionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}}, &wire.PermissionResult{})
 }
