@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,8 +25,9 @@ import (
 // Writes wait for the leader's processors too. So late timers also begin a comparison, and count towards a replica's time.
 //
 // A replica syncs on the loop that counts its ticks, so on slow disks a lease could end within one sync, and no election
-// would finish. So a tick lasts at least a third of the latest such probe. One slow sync stretches nothing, since the
-// probe after it is quick.
+// would finish. So a tick lasts at least a third of the latest such probe, on the slowest disk of the quickest majority
+// that has this replica. One slow sync stretches nothing, since the probe after it is quick. A replica without a leader compares
+// too, since its peers' disks may be why.
 
 const (
 	compareDisksEvery = time.Second
@@ -103,12 +105,13 @@ func (s *server) watchDisk(ctx context.Context) {
 	clock.Every(ctx, compareDisksEvery, func() {
 		late := s.lateness.Get()
 		isQuick := s.fs.TakeSlowestSync()+stallsPerSync*late < slowSync && s.tickEvery() == replica.TickEvery
-		if isQuick && !comparisons.underWay() || len(comparisons) == 1 {
+		if isQuick && !s.current().Leaderless && !comparisons.underWay() || len(comparisons) == 1 {
 			return
 		}
 		times := s.timeAllSyncs(ctx)
 		synced := times[s.self]
 		s.probedSync.Store(int64(synced))
+		s.neededSync.Store(int64(slowestNeeded(times, s.self)))
 		if synced > 0 {
 			times[s.self] += stallsPerSync * late
 		}
@@ -150,9 +153,20 @@ func (s *server) describeSlowness(synced, late, theirs time.Duration, peer strin
 		s.cfg.Dir, synced.Round(time.Millisecond), theirs.Round(10*time.Microsecond), peer)}
 }
 
-// tickEvery returns the time between the replica's ticks, as its disk is now.
+// slowestNeeded returns the longest sync of a replica and of the quickest peers that make a majority with it. If too few have
+// given a time, no patience would help, and it returns the replica's own.
+func slowestNeeded(times []time.Duration, self int) time.Duration {
+	peers := slices.DeleteFunc(slices.Delete(slices.Clone(times), self, self+1), func(took time.Duration) bool { return took == 0 })
+	if needed := len(times) / 2; len(peers) >= needed {
+		slices.Sort(peers)
+		return max(times[self], peers[needed-1])
+	}
+	return times[self]
+}
+
+// tickEvery returns the time between the replica's ticks, as the disks are now.
 func (s *server) tickEvery() time.Duration {
-	return min(max(replica.TickEvery, time.Duration(s.probedSync.Load())/ticksPerSync), longestTick)
+	return min(max(replica.TickEvery, time.Duration(s.neededSync.Load())/ticksPerSync), longestTick)
 }
 
 // timeAllSyncs returns each voter's time for a sync, or 0 if it gave none. The peers' times take in their lateness.
@@ -175,8 +189,12 @@ func (s *server) timeAllSyncs(ctx context.Context) []time.Duration {
 	return times
 }
 
-// tellSyncTime answers a peer's comparison. A replica that could not lead takes no part.
+// tellSyncTime answers a peer's comparison. A replica that could not lead takes no part, unless its disk is so slow that
+// the peer must know. Then it gives its latest probe, since the peer would not wait for another.
 func (s *server) tellSyncTime(context.Context, *wire.Empty) (*wire.SyncTime, error) {
+	if latest := time.Duration(s.probedSync.Load()); latest > ticksPerSync*replica.TickEvery && (latest > askSyncTimeout/2 || s.current().Problem != "") {
+		return &wire.SyncTime{Micros: latest.Microseconds()}, nil
+	}
 	if problem := s.current().Problem; problem != "" {
 		return nil, refusal.Unavailable(refusal.CatchingUp, "%s: %s", s.cfg.Name, problem)
 	}

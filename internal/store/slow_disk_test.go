@@ -75,22 +75,28 @@ func TestNoDiskIsBlamedWhenAllAreSlow(t *testing.T) {
 	}
 }
 
-// Every sync takes longer than a lease, so the store loses its leader. It must elect another.
-func TestAStoreWhoseDisksAreAllVerySlowSavesWrites(t *testing.T) {
+// Every sync of a majority takes longer than a lease, so the store loses its leader. It must elect another.
+func TestAStoreWhoseDisksAreVerySlowSavesWrites(t *testing.T) {
 	t.Parallel()
-	g, slow := startSlowable(t, 1200*time.Millisecond)
-	g.write(set("a", "quick"))
-	for i := range slow {
-		slow[i].Store(true)
-		defer slow[i].Store(false)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
-	defer cancel()
-	for saved := 0; saved < 3; {
-		_, err := g.client.Write(ctx, command(set("a", "slow")))
-		if err == nil {
-			saved++
-		}
-		require.NoError(t, ctx.Err(), "%d writes were saved, and then: %v", saved, err)
+	for name, quick := range map[string]int{"all": 0, "all but the leader's": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, slow := startSlowable(t, 1200*time.Millisecond)
+			g.write(set("a", "quick"))
+			leader := g.leader()
+			for i := quick; i < len(slow); i++ {
+				slow[(leader+i)%len(slow)].Store(true)
+				defer slow[(leader+i)%len(slow)].Store(false)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			for saved := 0; saved < 3; {
+				_, err := g.client.Write(ctx, command(set("a", "slow")))
+				if err == nil {
+					saved++
+				}
+				require.NoError(t, ctx.Err(), "%d writes were saved, and then: %v", saved, err)
+			}
+		})
 	}
 }

@@ -23,6 +23,8 @@ type Status struct {
 	Problem  string
 	Starting bool
 	Leading  bool
+	// Leaderless says that the replica knows of no leader.
+	Leaderless bool
 	// LostMajority says that the replica waits for AcceptLoss.
 	LostMajority bool
 	// LacksHistory says that the replica must not be counted on for the history.
@@ -38,7 +40,7 @@ type Status struct {
 
 // Status describes the replica.
 func (r *Replica) Status() Status {
-	status := Status{Problem: r.problem(), Starting: r.starting, Leading: r.leading != 0, Term: r.log.Header().Term,
+	status := Status{Problem: r.problem(), Starting: r.starting, Leading: r.leading != 0, Leaderless: r.leader == raft.None, Term: r.log.Header().Term,
 		History: r.history, Applied: r.applied, LogBytes: r.log.Bytes(), LacksHistory: r.historyProblem() != "",
 		LostMajority: r.starting && r.emptyMajority(), Protocol: r.state.Load().Protocol()}
 	if r.applying {
