@@ -74,6 +74,8 @@ none of the 94 pairs that a revocation or an end had closed read again, and none
 
 ## What it costs
 
+`what-a-move-writes.md` has since changed how departures are stored, and frees their records.
+
 - A line is listed for each revocation or end that something has moved from under, even if it keeps nobody out today.
 - Frozen records, and departures whose lines are all lifted, are never deleted.
 - A postponement at a folder reads all frozen records, and the objects of those that have an end of its viewers.

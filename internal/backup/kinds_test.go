@@ -100,7 +100,7 @@ var keyKinds = []struct {
 	{"Pinned PinKey", token.Permissions, keys.PinKey(nil), asRecord},
 	{"Seen", token.Permissions, keys.Seen.Key("user:u"), onlyReplayed},
 	{"FrozenKey AllFrozenPrefix LineKey", token.Permissions, keys.AllFrozenPrefix, fate{true, "the store, from the departures that it is given"}},
-	{"WaitingPrefix WaitingKeys", token.Permissions, keys.WaitingKeys, fate{true, "repeatOurMoves"}},
+	{"WaitingPrefix WaitingKeys WaitingKey", token.Permissions, keys.WaitingKeys, fate{true, "repeatOurMoves"}},
 	{"Derived", token.Permissions, keys.Derived.Key(""), fate{true, "the store"}},
 	{"Directory DirectoryRecordKey DirectoryLeaverKey DirectoryHolderKey DirectoryFormKey", token.Permissions, keys.Directory.Key(""), asRecord},
 	{"NotePrefix", token.Permissions, keys.NotePrefix, asRecord},

@@ -114,6 +114,9 @@ func (l *loader) record(stored keys.Fact) (*wire.Frozen, error) {
 	for _, name := range slices.Concat(record.GetDeparture().GetExclusions(), record.GetDeparture().GetViewers()) {
 		l.want(l.object(name))
 	}
+	if base := record.GetRules().GetBase(); base != "" {
+		l.want(l.object(base))
+	}
 	return record, err
 }
 

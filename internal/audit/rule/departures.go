@@ -2,6 +2,7 @@ package rule
 
 import (
 	"fmt"
+	"slices"
 
 	"larkmoor.example/picket/internal/audit/past"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -50,7 +51,7 @@ func (a *Asker) exclusionsAt(object *past.Object) (found []exclusion) {
 			found = append(found, exclusion{object: object})
 		}
 		for _, name := range departure.GetExclusions() {
-			rules := a.record(a.objects[name]).GetRules()
+			rules := a.rules(name)
 			if rules == nil {
 				found = append(found, exclusion{object: object})
 			}
@@ -62,6 +63,20 @@ func (a *Asker) exclusionsAt(object *past.Object) (found []exclusion) {
 		}
 	}
 	return found
+}
+
+// rules returns those of a record, and those of its bases that no later one has replaced. It returns nil if any is missing.
+func (a *Asker) rules(name string) *wire.FrozenRules {
+	top := a.record(a.objects[name]).GetRules()
+	if top.GetBase() == "" {
+		return top
+	}
+	base := a.rules(top.Base)
+	if base == nil {
+		return nil
+	}
+	kept := slices.DeleteFunc(slices.Clone(base.Rules), func(rule *wire.FrozenRule) bool { return top.Find(rule.Principal) != nil })
+	return &wire.FrozenRules{Holder: top.Holder, Rules: append(kept, top.Rules...)}
 }
 
 func (a *Asker) record(frozen *past.Object) *wire.Frozen {
@@ -104,7 +119,7 @@ func (a *Asker) isSpared(rule *wire.FrozenRule, departure *wire.Departure) bool 
 		}
 	}
 	for _, name := range departure.Viewers {
-		for _, viewer := range a.record(a.objects[name]).GetRules().GetRules() {
+		for _, viewer := range a.rules(name).GetRules() {
 			if grantees[viewer.Principal] && a.time < viewer.Until {
 				return true
 			}

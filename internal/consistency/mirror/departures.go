@@ -101,14 +101,14 @@ func (d *departures) frozen(name string) *wire.Frozen {
 // resolve reports false if a record is missing.
 func (d *departures) resolve(name string) (_ access.Departure, epoch int64, isWhole bool) {
 	stored := d.frozen(name).GetDeparture()
-	rules := func(names []string) (all []*wire.FrozenRules) {
+	rules := func(names []string) (all []wire.Layers) {
 		for _, name := range names {
-			all = append(all, d.frozen(name).GetRules())
+			all = append(all, wire.LayersOf(name, d.frozen))
 		}
 		return all
 	}
 	departure := access.Departure{Exclusions: rules(stored.GetExclusions()), Viewers: rules(stored.GetViewers())}
-	return departure, stored.GetEpoch(), stored != nil && !slices.Contains(departure.Exclusions, nil)
+	return departure, stored.GetEpoch(), stored != nil && !slices.ContainsFunc(departure.Exclusions, func(l wire.Layers) bool { return l == nil })
 }
 
 // departuresOf returns the names of those that a document or folder has taken.

@@ -48,7 +48,7 @@ func (a *audience) namedBy(departure access.Departure) *bitset.BitSet {
 	named := bitset.New(a.size)
 	var principals []access.Principal
 	for _, exclusions := range departure.Exclusions {
-		for _, rule := range exclusions.Rules {
+		for rule := range exclusions.All() {
 			if rule.Principal == keys.Everyone {
 				return named.Complement()
 			}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"larkmoor.example/picket/internal/consistency/access"
@@ -47,7 +48,7 @@ func (d *dueSearch) hasFrozenEnd(number int) bool {
 	}
 	around := lull{changes: shard.changes, next: access.Never}
 	for _, record := range shard.Frozen {
-		for _, rule := range withGrantees(record.GetRules()) {
+		for _, rule := range withGrantees(slices.Values(record.GetRules().GetRules())) {
 			if rule.Until > d.through {
 				around.next = min(around.next, rule.Until)
 			} else {
@@ -60,8 +61,8 @@ func (d *dueSearch) hasFrozenEnd(number int) bool {
 }
 
 // withGrantees returns the rules that stand, and as further rules of a user the ends of their frozen memberships.
-func withGrantees(rules *wire.FrozenRules) (all []*wire.FrozenRule) {
-	for _, rule := range rules.GetRules() {
+func withGrantees(rules iter.Seq[*wire.FrozenRule]) (all []*wire.FrozenRule) {
+	for rule := range rules {
 		if rule.Lifted {
 			continue
 		}
@@ -75,14 +76,14 @@ func withGrantees(rules *wire.FrozenRules) (all []*wire.FrozenRule) {
 
 // endsIn returns a departure's ends that come due, less those that have been postponed.
 func (d *dueSearch) endsIn(departure access.Departure) (ends []*wire.FrozenRule) {
-	if !slices.ContainsFunc(departure.Exclusions, func(rules *wire.FrozenRules) bool { return len(withGrantees(rules)) > 0 }) {
+	if !slices.ContainsFunc(departure.Exclusions, func(rules wire.Layers) bool { return len(withGrantees(rules.All())) > 0 }) {
 		return nil
 	}
 	for _, rules := range slices.Concat(departure.Exclusions, departure.Viewers) {
-		ends = append(ends, withGrantees(rules)...)
+		ends = append(ends, withGrantees(rules.All())...)
 	}
 	ends = slices.DeleteFunc(ends, func(end *wire.FrozenRule) bool {
-		isLater := func(viewers *wire.FrozenRules) bool { return viewers.Find(end.Principal).GetUntil() > end.Until }
+		isLater := func(viewers wire.Layers) bool { return viewers.Find(end.Principal).GetUntil() > end.Until }
 		return !d.isDue(end.Until) || slices.ContainsFunc(departure.Viewers, isLater)
 	})
 	slices.SortFunc(ends, func(a, b *wire.FrozenRule) int { return cmp.Compare(a.Principal, b.Principal) })

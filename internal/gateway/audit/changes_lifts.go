@@ -26,19 +26,33 @@ func (s *Service) readDepartedFrom(ctx context.Context, at token.Token, name str
 	if err != nil || len(taken.Ops) == 0 {
 		return nil, err
 	}
-	wanted := &wire.GetRequest{AtLeast: revision}
+	var next []string
 	for _, op := range taken.Ops {
-		wanted.Keys = append(wanted.Keys, keys.FrozenKey(string(op.Key[len(prefix):])))
+		next = append(next, string(op.Key[len(prefix):]))
 	}
-	records, err := store.Get(ctx, wanted)
-	for _, op := range records.GetOps() {
-		var record wire.Frozen
-		if err := record.UnmarshalVT(op.Value); err != nil {
+	for len(next) > 0 { // the departures, then their exclusions, and then the bases of those
+		wanted := &wire.GetRequest{AtLeast: revision}
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(next))) {
+			wanted.Keys = append(wanted.Keys, keys.FrozenKey(name))
+		}
+		records, err := store.Get(ctx, wanted)
+		if err != nil {
 			return nil, err
 		}
-		names = append(names, record.GetDeparture().GetExclusions()...)
+		next = nil
+		for _, op := range records.Ops {
+			var record wire.Frozen
+			if err := record.UnmarshalVT(op.Value); err != nil {
+				return nil, err
+			}
+			next = append(next, record.GetDeparture().GetExclusions()...)
+			if base := record.GetRules().GetBase(); base != "" {
+				next = append(next, base)
+			}
+		}
+		names = append(names, next...)
 	}
-	return names, err
+	return names, nil
 }
 
 func (d departedFrom) owners() (owners [][]byte) {

@@ -160,7 +160,7 @@ func describeLifts(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	var is, was wire.Frozen
 	err := errors.Join(is.UnmarshalVT(op.Value), was.UnmarshalVT(op.Old))
 	for _, rule := range is.GetRules().GetRules() {
-		if rule.Lifted && !was.GetRules().Find(rule.Principal).GetLifted() {
+		if op.Existed && rule.Lifted && !was.GetRules().Find(rule.Principal).GetLifted() {
 			found = append(found, &picketv1.RecordedChange{
 				Action: liftAction, Object: is.Rules.Holder, Subject: rule.Principal, Detail: "its revocation or end no longer holds for what has moved",
 			})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/sets"
@@ -53,7 +54,7 @@ func (r frozenRules) base() uint64         { return r[len(r)-1] }
 // mostLayers is far more than the store makes.
 const mostLayers = 256
 
-// appendLayers appends some frozen viewers, and those that they are a difference from. It reports false if any is missing.
+// appendLayers appends some frozen rules, and those that they are a difference from. It reports false if any is missing.
 func (f *Frozen) appendLayers(all layers, key uint64) (_ layers, isWhole bool) {
 	for key != 0 {
 		layer := frozenRules(f.rules.Get(key))
@@ -65,8 +66,12 @@ func (f *Frozen) appendLayers(all layers, key uint64) (_ layers, isWhole bool) {
 	return all, true
 }
 
-// layers are one holder's frozen viewers. The first that has a principal decides.
+// layers are one holder's frozen viewers, revocations or ends. The first that has a principal decides.
 type layers []frozenRules
+
+func (all layers) has(principal uint64) bool {
+	return slices.ContainsFunc(all, func(layer frozenRules) bool { return sets.Holds(layer.principals(), principal) })
+}
 
 // until returns 0 for a principal that is no viewer.
 func (all layers) until(principal uint64) int64 {
@@ -95,8 +100,11 @@ func (f *Frozen) Set(name, encoded []byte) error {
 		f.departures.Put(key, f.encodeDeparture(record.Departure))
 		return nil
 	}
-	rules := record.Rules.Standing().Rules
+	rules := record.Rules.GetRules()
 	for _, rule := range rules {
+		if rule.Lifted && record.Rules.Holder != "" { // it still hides its base's rule
+			rule.Until, rule.Grantees = math.MaxInt64, nil
+		}
 		var groups frozenRules
 		if len(rule.Grantees) > 0 {
 			groups = f.encodeRules(rule.Grantees, "")

@@ -75,17 +75,28 @@ func (j *Judge) judge(d frozenDeparture) bool {
 		return false
 	}
 	return slices.ContainsFunc(d.exclusions(), func(key uint64) bool {
-		exclusions := frozenRules(j.frozen.rules.Get(key))
-		return exclusions.hasAmong(&j.named, func(principal uint64, until int64) bool {
-			if epoch, hasLeft := j.left[principal]; j.time < until || hasLeft && epoch < d.epoch() {
-				return false
+		exclusions, _ := j.frozen.appendLayers(make(layers, 0, usualLayers), key)
+		for i, layer := range exclusions {
+			if layer.hasAmong(&j.named, func(principal uint64, until int64) bool {
+				return j.time >= until && !exclusions[:i].has(principal) && j.excludes(d, key, principal)
+			}) {
+				return true
 			}
-			if then := frozenRules(j.frozen.rules.Get(j.frozen.granteesKey(key, principal))); len(then) > 0 {
-				return !j.admitsFrozenGroups(d, then)
-			}
-			return !slices.ContainsFunc(d.viewers(), j.admits)
-		})
+			key = layer.base()
+		}
+		return false
 	})
+}
+
+// excludes judges a revocation or a passed end, which one record has against one of the user's principals.
+func (j *Judge) excludes(d frozenDeparture, record, principal uint64) bool {
+	if epoch, hasLeft := j.left[principal]; hasLeft && epoch < d.epoch() {
+		return false
+	}
+	if then := frozenRules(j.frozen.rules.Get(j.frozen.granteesKey(record, principal))); len(then) > 0 {
+		return !j.admitsFrozenGroups(d, then)
+	}
+	return !slices.ContainsFunc(d.viewers(), j.admits)
 }
 
 // usualLayers keeps most layers off the heap.

@@ -80,6 +80,11 @@ const WaitingPrefix = "Withheld1/"
 // WaitingKeys begins all of those keys.
 var WaitingKeys = Derived.Key(WaitingPrefix)
 
+// WaitingKey is that of one document or folder.
+func WaitingKey(object string) []byte {
+	return append(binary.AppendUvarint(Derived.Key(WaitingPrefix), uint64(len(object))), object...)
+}
+
 // WaitingDepartures reads one of those keys, as WholeDeparture does. Another cluster is given them as if they were due.
 func WaitingDepartures(op *wire.Op, get func(key []byte) []byte) (object string, all []*wire.WholeDeparture, _ error) {
 	rest := bytes.TrimPrefix(op.GetKey(), WaitingKeys)
@@ -108,12 +113,12 @@ func (r *frozenReader) read(name string) *wire.Frozen {
 func (r *frozenReader) whole(departure *wire.Departure) *wire.WholeDeparture {
 	whole := &wire.WholeDeparture{}
 	for _, name := range departure.GetExclusions() {
-		if standing := r.read(name).GetRules().Standing(); len(standing.Rules) > 0 {
+		if standing := wire.LayersOf(name, r.read).Flat(); len(standing.Rules) > 0 {
 			whole.Exclusions = append(whole.Exclusions, standing)
 		}
 	}
 	for _, name := range departure.GetViewers() {
-		whole.Viewers = append(whole.Viewers, r.read(name).GetRules())
+		whole.Viewers = append(whole.Viewers, wire.LayersOf(name, r.read).Flat())
 	}
 	return whole
 }

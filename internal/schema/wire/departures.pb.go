@@ -29,7 +29,9 @@ type Frozen struct {
 	Departure *Departure             `protobuf:"bytes,1,opt,name=departure,proto3" json:"departure,omitempty"`
 	Rules     *FrozenRules           `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
 	// Gives rules a new name, once some of those under the earlier ones have been lifted.
-	Edition       uint32 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	Edition uint32 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The store knows all that names this record, and deletes it with the last. Those of release 0.4.0 stay.
+	Tracked       bool `protobuf:"varint,4,opt,name=tracked,proto3" json:"tracked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *Frozen) GetEdition() uint32 {
 		return x.Edition
 	}
 	return 0
+}
+
+func (x *Frozen) GetTracked() bool {
+	if x != nil {
+		return x.Tracked
+	}
+	return false
 }
 
 // What a path said when something left it. Whoever its exclusions name is kept out, unless its viewers admit them.
@@ -155,7 +164,7 @@ type FrozenRules struct {
 	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Sorted by principal.
 	Rules []*FrozenRule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
-	// Of viewers: the record that these are a difference from. The first that has a principal decides, and an end of 0 removes it.
+	// The name of the record that these are a difference from. Its rule for a principal counts unless there is one here.
 	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +230,7 @@ type FrozenRule struct {
 	// Of a user who was revoked by name: the principals whose grants they had then, with the ends of those.
 	Grantees []*FrozenRule `protobuf:"bytes,3,rep,name=grantees,proto3" json:"grantees,omitempty"`
 	// A person has lifted this revocation or end. Nothing else in a record ever changes.
+	// A difference also sets it to take a rule from its base. A viewer's until is then 0.
 	Lifted        bool `protobuf:"varint,4,opt,name=lifted,proto3" json:"lifted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -284,6 +294,95 @@ func (x *FrozenRule) GetLifted() bool {
 	return false
 }
 
+// The newest frozen rules of a folder that has many. The next are made from these, and from what has changed since.
+type FrozenHead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of FrozenRules, or "" for none.
+	Viewers     string             `protobuf:"bytes,1,opt,name=viewers,proto3" json:"viewers,omitempty"`
+	Revocations string             `protobuf:"bytes,2,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Ends        []*FrozenHead_Ends `protobuf:"bytes,3,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The changes since are listed under this number.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Some changes are not listed, so the folder must be read again.
+	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The store's era when the revoked users' groups were read.
+	Era           uint64 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrozenHead) Reset() {
+	*x = FrozenHead{}
+	mi := &file_picket_wire_departures_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrozenHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrozenHead) ProtoMessage() {}
+
+func (x *FrozenHead) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_departures_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrozenHead.ProtoReflect.Descriptor instead.
+func (*FrozenHead) Descriptor() ([]byte, []int) {
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FrozenHead) GetViewers() string {
+	if x != nil {
+		return x.Viewers
+	}
+	return ""
+}
+
+func (x *FrozenHead) GetRevocations() string {
+	if x != nil {
+		return x.Revocations
+	}
+	return ""
+}
+
+func (x *FrozenHead) GetEnds() []*FrozenHead_Ends {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *FrozenHead) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *FrozenHead) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *FrozenHead) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // A departure with its rules, which means the same in any cluster.
 type WholeDeparture struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -295,7 +394,7 @@ type WholeDeparture struct {
 
 func (x *WholeDeparture) Reset() {
 	*x = WholeDeparture{}
-	mi := &file_picket_wire_departures_proto_msgTypes[4]
+	mi := &file_picket_wire_departures_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +406,7 @@ func (x *WholeDeparture) String() string {
 func (*WholeDeparture) ProtoMessage() {}
 
 func (x *WholeDeparture) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_departures_proto_msgTypes[4]
+	mi := &file_picket_wire_departures_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +419,7 @@ func (x *WholeDeparture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WholeDeparture.ProtoReflect.Descriptor instead.
 func (*WholeDeparture) Descriptor() ([]byte, []int) {
-	return file_picket_wire_departures_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WholeDeparture) GetExclusions() []*FrozenRules {
@@ -348,7 +447,7 @@ type GivenDeparture struct {
 
 func (x *GivenDeparture) Reset() {
 	*x = GivenDeparture{}
-	mi := &file_picket_wire_departures_proto_msgTypes[5]
+	mi := &file_picket_wire_departures_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +459,7 @@ func (x *GivenDeparture) String() string {
 func (*GivenDeparture) ProtoMessage() {}
 
 func (x *GivenDeparture) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_departures_proto_msgTypes[5]
+	mi := &file_picket_wire_departures_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +472,7 @@ func (x *GivenDeparture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenDeparture.ProtoReflect.Descriptor instead.
 func (*GivenDeparture) Descriptor() ([]byte, []int) {
-	return file_picket_wire_departures_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GivenDeparture) GetObject() string {
@@ -401,7 +500,7 @@ type Leaver struct {
 
 func (x *Leaver) Reset() {
 	*x = Leaver{}
-	mi := &file_picket_wire_departures_proto_msgTypes[6]
+	mi := &file_picket_wire_departures_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +512,7 @@ func (x *Leaver) String() string {
 func (*Leaver) ProtoMessage() {}
 
 func (x *Leaver) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_departures_proto_msgTypes[6]
+	mi := &file_picket_wire_departures_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +525,7 @@ func (x *Leaver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaver.ProtoReflect.Descriptor instead.
 func (*Leaver) Descriptor() ([]byte, []int) {
-	return file_picket_wire_departures_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leaver) GetMember() string {
@@ -464,7 +563,7 @@ type Leaving struct {
 
 func (x *Leaving) Reset() {
 	*x = Leaving{}
-	mi := &file_picket_wire_departures_proto_msgTypes[7]
+	mi := &file_picket_wire_departures_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +575,7 @@ func (x *Leaving) String() string {
 func (*Leaving) ProtoMessage() {}
 
 func (x *Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_departures_proto_msgTypes[7]
+	mi := &file_picket_wire_departures_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +588,7 @@ func (x *Leaving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
 func (*Leaving) Descriptor() ([]byte, []int) {
-	return file_picket_wire_departures_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Leaving) GetCovered() []*Leaving_Covered {
@@ -549,7 +648,7 @@ type DraftDeparture struct {
 
 func (x *DraftDeparture) Reset() {
 	*x = DraftDeparture{}
-	mi := &file_picket_wire_departures_proto_msgTypes[8]
+	mi := &file_picket_wire_departures_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +660,7 @@ func (x *DraftDeparture) String() string {
 func (*DraftDeparture) ProtoMessage() {}
 
 func (x *DraftDeparture) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_departures_proto_msgTypes[8]
+	mi := &file_picket_wire_departures_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +673,7 @@ func (x *DraftDeparture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftDeparture.ProtoReflect.Descriptor instead.
 func (*DraftDeparture) Descriptor() ([]byte, []int) {
-	return file_picket_wire_departures_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DraftDeparture) GetDeparture() *Departure {
@@ -605,6 +704,59 @@ func (x *DraftDeparture) GetInherited() bool {
 	return false
 }
 
+type FrozenHead_Ends struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An authoritative source, whose own ends are left out, or "".
+	Owner         string `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Rules         string `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrozenHead_Ends) Reset() {
+	*x = FrozenHead_Ends{}
+	mi := &file_picket_wire_departures_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrozenHead_Ends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrozenHead_Ends) ProtoMessage() {}
+
+func (x *FrozenHead_Ends) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_departures_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrozenHead_Ends.ProtoReflect.Descriptor instead.
+func (*FrozenHead_Ends) Descriptor() ([]byte, []int) {
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *FrozenHead_Ends) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *FrozenHead_Ends) GetRules() string {
+	if x != nil {
+		return x.Rules
+	}
+	return ""
+}
+
 type Leaving_Covered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -615,7 +767,7 @@ type Leaving_Covered struct {
 
 func (x *Leaving_Covered) Reset() {
 	*x = Leaving_Covered{}
-	mi := &file_picket_wire_departures_proto_msgTypes[9]
+	mi := &file_picket_wire_departures_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +779,7 @@ func (x *Leaving_Covered) String() string {
 func (*Leaving_Covered) ProtoMessage() {}
 
 func (x *Leaving_Covered) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_departures_proto_msgTypes[9]
+	mi := &file_picket_wire_departures_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +792,7 @@ func (x *Leaving_Covered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaving_Covered.ProtoReflect.Descriptor instead.
 func (*Leaving_Covered) Descriptor() ([]byte, []int) {
-	return file_picket_wire_departures_proto_rawDescGZIP(), []int{7, 0}
+	return file_picket_wire_departures_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Leaving_Covered) GetHolder() string {
@@ -661,11 +813,12 @@ var File_picket_wire_departures_proto protoreflect.FileDescriptor
 
 const file_picket_wire_departures_proto_rawDesc = "" +
 	"\n" +
-	"\x1cpicket/wire/departures.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\"\x88\x01\n" +
+	"\x1cpicket/wire/departures.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\"\xa2\x01\n" +
 	"\x06Frozen\x124\n" +
 	"\tdeparture\x18\x01 \x01(\v2\x16.picket.wire.DepartureR\tdeparture\x12.\n" +
 	"\x05rules\x18\x02 \x01(\v2\x18.picket.wire.FrozenRulesR\x05rules\x12\x18\n" +
-	"\aedition\x18\x03 \x01(\rR\aedition\"[\n" +
+	"\aedition\x18\x03 \x01(\rR\aedition\x12\x18\n" +
+	"\atracked\x18\x04 \x01(\bR\atracked\"[\n" +
 	"\tDeparture\x12\x1e\n" +
 	"\n" +
 	"exclusions\x18\x01 \x03(\tR\n" +
@@ -681,7 +834,20 @@ const file_picket_wire_departures_proto_rawDesc = "" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x123\n" +
 	"\bgrantees\x18\x03 \x03(\v2\x17.picket.wire.FrozenRuleR\bgrantees\x12\x16\n" +
-	"\x06lifted\x18\x04 \x01(\bR\x06lifted\"~\n" +
+	"\x06lifted\x18\x04 \x01(\bR\x06lifted\"\xf6\x01\n" +
+	"\n" +
+	"FrozenHead\x12\x18\n" +
+	"\aviewers\x18\x01 \x01(\tR\aviewers\x12 \n" +
+	"\vrevocations\x18\x02 \x01(\tR\vrevocations\x120\n" +
+	"\x04ends\x18\x03 \x03(\v2\x1c.picket.wire.FrozenHead.EndsR\x04ends\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x10\n" +
+	"\x03era\x18\x06 \x01(\x04R\x03era\x1a2\n" +
+	"\x04Ends\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05rules\x18\x02 \x01(\tR\x05rules\"~\n" +
 	"\x0eWholeDeparture\x128\n" +
 	"\n" +
 	"exclusions\x18\x01 \x03(\v2\x18.picket.wire.FrozenRulesR\n" +
@@ -721,37 +887,40 @@ func file_picket_wire_departures_proto_rawDescGZIP() []byte {
 	return file_picket_wire_departures_proto_rawDescData
 }
 
-var file_picket_wire_departures_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_picket_wire_departures_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_picket_wire_departures_proto_goTypes = []any{
 	(*Frozen)(nil),          // 0: picket.wire.Frozen
 	(*Departure)(nil),       // 1: picket.wire.Departure
 	(*FrozenRules)(nil),     // 2: picket.wire.FrozenRules
 	(*FrozenRule)(nil),      // 3: picket.wire.FrozenRule
-	(*WholeDeparture)(nil),  // 4: picket.wire.WholeDeparture
-	(*GivenDeparture)(nil),  // 5: picket.wire.GivenDeparture
-	(*Leaver)(nil),          // 6: picket.wire.Leaver
-	(*Leaving)(nil),         // 7: picket.wire.Leaving
-	(*DraftDeparture)(nil),  // 8: picket.wire.DraftDeparture
-	(*Leaving_Covered)(nil), // 9: picket.wire.Leaving.Covered
-	(*Path)(nil),            // 10: picket.wire.Path
+	(*FrozenHead)(nil),      // 4: picket.wire.FrozenHead
+	(*WholeDeparture)(nil),  // 5: picket.wire.WholeDeparture
+	(*GivenDeparture)(nil),  // 6: picket.wire.GivenDeparture
+	(*Leaver)(nil),          // 7: picket.wire.Leaver
+	(*Leaving)(nil),         // 8: picket.wire.Leaving
+	(*DraftDeparture)(nil),  // 9: picket.wire.DraftDeparture
+	(*FrozenHead_Ends)(nil), // 10: picket.wire.FrozenHead.Ends
+	(*Leaving_Covered)(nil), // 11: picket.wire.Leaving.Covered
+	(*Path)(nil),            // 12: picket.wire.Path
 }
 var file_picket_wire_departures_proto_depIdxs = []int32{
 	1,  // 0: picket.wire.Frozen.departure:type_name -> picket.wire.Departure
 	2,  // 1: picket.wire.Frozen.rules:type_name -> picket.wire.FrozenRules
 	3,  // 2: picket.wire.FrozenRules.rules:type_name -> picket.wire.FrozenRule
 	3,  // 3: picket.wire.FrozenRule.grantees:type_name -> picket.wire.FrozenRule
-	2,  // 4: picket.wire.WholeDeparture.exclusions:type_name -> picket.wire.FrozenRules
-	2,  // 5: picket.wire.WholeDeparture.viewers:type_name -> picket.wire.FrozenRules
-	4,  // 6: picket.wire.GivenDeparture.whole:type_name -> picket.wire.WholeDeparture
-	9,  // 7: picket.wire.Leaving.covered:type_name -> picket.wire.Leaving.Covered
-	8,  // 8: picket.wire.Leaving.drafts:type_name -> picket.wire.DraftDeparture
-	1,  // 9: picket.wire.DraftDeparture.departure:type_name -> picket.wire.Departure
-	10, // 10: picket.wire.DraftDeparture.paths:type_name -> picket.wire.Path
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 4: picket.wire.FrozenHead.ends:type_name -> picket.wire.FrozenHead.Ends
+	2,  // 5: picket.wire.WholeDeparture.exclusions:type_name -> picket.wire.FrozenRules
+	2,  // 6: picket.wire.WholeDeparture.viewers:type_name -> picket.wire.FrozenRules
+	5,  // 7: picket.wire.GivenDeparture.whole:type_name -> picket.wire.WholeDeparture
+	11, // 8: picket.wire.Leaving.covered:type_name -> picket.wire.Leaving.Covered
+	9,  // 9: picket.wire.Leaving.drafts:type_name -> picket.wire.DraftDeparture
+	1,  // 10: picket.wire.DraftDeparture.departure:type_name -> picket.wire.Departure
+	12, // 11: picket.wire.DraftDeparture.paths:type_name -> picket.wire.Path
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_departures_proto_init() }
@@ -766,7 +935,7 @@ func file_picket_wire_departures_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_departures_proto_rawDesc), len(file_picket_wire_departures_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

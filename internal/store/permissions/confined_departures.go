@@ -14,8 +14,7 @@ func (s *frozenStore) closesOthers(line *picketv1.Relationship) bool {
 		s.ofOthers = s.exclusionsOfOthers()
 	}
 	return slices.ContainsFunc(s.ofOthers[line.Object], func(exclusions string) bool {
-		rule := s.rules(exclusions).Find(line.Subject)
-		return rule != nil && !rule.Lifted
+		return s.layers(exclusions).Find(line.Subject) != nil
 	})
 }
 

@@ -50,13 +50,21 @@ func (d *departureWriter) bearingsAtAndBelow() map[string][]*bearing {
 		}
 		return below
 	}
+	names := slices.Collect(maps.Keys(viewers))
 	isPostponed := func(rule *wire.FrozenRule) bool {
 		_, isNamed := viewers[rule.Principal]
 		return isNamed && rule.Until < noEnd
 	}
+	hasPostponed := func(frozen string) bool {
+		all := d.layers(frozen)
+		if sizeOf(all) < len(viewers) {
+			return slices.ContainsFunc(all.Flat().Rules, isPostponed)
+		}
+		return slices.ContainsFunc(names, func(viewer string) bool { return all.Find(viewer) != nil && isPostponed(all.Find(viewer)) })
+	}
 	for _, name := range d.all() {
 		if !slices.ContainsFunc(d.record(name).GetDeparture().GetViewers(), func(frozen string) bool {
-			return memo(&hasEnd, frozen, func() bool { return slices.ContainsFunc(d.rules(frozen).GetRules(), isPostponed) })
+			return memo(&hasEnd, frozen, func() bool { return hasPostponed(frozen) })
 		}) {
 			continue
 		}
@@ -80,11 +88,12 @@ func (d *departureWriter) postponeIn(name, holder string) string {
 	departure, until := d.record(name).Departure, map[string]int64{}
 	for _, viewer := range slices.Sorted(maps.Keys(d.postponed[holder])) {
 		isOwn := slices.ContainsFunc(departure.Exclusions, func(exclusions string) bool {
-			return d.rules(exclusions).GetHolder() == holder && d.rules(exclusions).Find(viewer) != nil
+			all := d.layers(exclusions)
+			return all.Holder() == holder && (all.Find(viewer) != nil || len(all) == 1 && all[0].Find(viewer) != nil) // it may be lifted
 		})
-		was, is := d.postponed[holder][viewer], d.w.ownViewers(holder).until[viewer]
+		was, is := d.postponed[holder][viewer], d.w.viewerRule(holder, viewer).GetUntil()
 		if slices.ContainsFunc(departure.Viewers, func(viewers string) bool {
-			frozen := d.rules(viewers).Find(viewer).GetUntil()
+			frozen := d.layers(viewers).Find(viewer).GetUntil()
 			return frozen < is && (frozen == was || frozen > was && isOwn)
 		}) {
 			until[viewer] = is

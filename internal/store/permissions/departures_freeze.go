@@ -22,6 +22,7 @@ type freezer struct {
 	remainders map[string]string
 	taken      map[string][]*slot
 	barriers   map[string]bool
+	heads      map[string]*wire.FrozenHead
 }
 
 func newFreezer(s *frozenStore, before store.Txn, live *writer) *freezer {
@@ -140,6 +141,11 @@ func (f *freezer) states(in scope) []*writer {
 }
 
 func (f *freezer) readExclusions(holder string, in scope) (all []exclusions) {
+	if in.placer == "" {
+		if head := f.headOf(holder); head != nil {
+			return f.exclusionsByHead(holder, head, in)
+		}
+	}
 	revoked, ends, isCutOff := map[string]int64{}, map[string]int64{}, false
 	for _, w := range f.states(in) {
 		isCutOff = isCutOff || !isDocument(holder) && w.excludesOthers(holder)
@@ -151,9 +157,7 @@ func (f *freezer) readExclusions(holder string, in scope) (all []exclusions) {
 			if until, isKnown := ends[viewer]; end.present && !in.spares(w, end) && (!isKnown || keys.ParseEnd(end.target) < until) {
 				ends[viewer] = keys.ParseEnd(end.target)
 			}
-			for _, r := range slices.Concat(grant.provisional, end.provisional) {
-				all = append(all, exclusions{holder, f.freezeExclusions(holder, map[string]int64{viewer: r.Number}), r.Paths})
-			}
+			all = append(all, slices.Concat(f.suspectedExclusions(grant), f.suspectedExclusions(end))...)
 		}
 	}
 	for _, some := range []map[string]int64{revoked, ends} {
@@ -163,6 +167,15 @@ func (f *freezer) readExclusions(holder string, in scope) (all []exclusions) {
 	}
 	if isCutOff {
 		all = append(all, f.everyoneAt(holder))
+	}
+	return all
+}
+
+// suspectedExclusions returns the provisional revocations of a viewer's slot, or the provisional ends of an end's.
+func (f *freezer) suspectedExclusions(s *slot) (all []exclusions) {
+	for _, r := range s.provisional {
+		holder := s.fact.Name()
+		all = append(all, exclusions{holder, f.freezeExclusions(holder, map[string]int64{string(s.fact.Target): r.Number}), r.Paths})
 	}
 	return all
 }
@@ -182,15 +195,20 @@ func (in scope) spares(w *writer, end *slot) bool {
 	return w.isOwnedBy(in.owner, end.key)
 }
 
-// freezeExclusions gives a user who is revoked by name the groups that they are in, so that joining another frees nothing.
 func (f *freezer) freezeExclusions(holder string, until map[string]int64) string {
 	rules := frozenRules(until)
 	for _, rule := range rules {
-		if rule.Until == 0 && isUser(rule.Principal) && rule.Principal != keys.Everyone {
-			rule.Grantees = frozenRules(f.view.grantees(rule.Principal))
-		}
+		f.withGrantees(rule)
 	}
 	return f.putRules(&wire.FrozenRules{Holder: holder, Rules: rules})
+}
+
+// withGrantees gives a user who is revoked by name the groups that they are in, so that joining another frees nothing.
+func (f *freezer) withGrantees(rule *wire.FrozenRule) *wire.FrozenRule {
+	if rule.Until == 0 && isUser(rule.Principal) && rule.Principal != keys.Everyone {
+		rule.Grantees = frozenRules(f.view.grantees(rule.Principal))
+	}
+	return rule
 }
 
 func frozenRules(until map[string]int64) (rules []*wire.FrozenRule) {
@@ -205,6 +223,9 @@ func (f *freezer) viewersOf(objects []string, in scope) (names []string) {
 	in = scope{withNew: in.withNew}
 	for _, object := range objects {
 		names = append(names, memo(&f.viewers, reading{object, in}, func() string {
+			if name := f.viewersByHead(object, in); name != "" {
+				return name
+			}
 			until := maps.Clone(f.view.ownViewers(object).until)
 			if len(until) == 0 && isFolder(object) {
 				f.addViewersOfLaterNames(until, object)
@@ -243,14 +264,32 @@ func (f *freezer) uncovered(name string, covered []string) string {
 		return name
 	}
 	return memo(&f.remainders, name+strings.Join(covered, ""), func() string {
-		rest := f.rules(name).Standing()
-		rest.Rules = slices.DeleteFunc(rest.Rules, func(rule *wire.FrozenRule) bool {
+		all := f.layers(name)
+		isCovered := func(rule *wire.FrozenRule) bool {
 			return slices.ContainsFunc(covered, func(other string) bool {
-				earlier := f.rules(other).Find(rule.Principal)
-				return earlier != nil && !earlier.Lifted && earlier.Until <= rule.Until
+				earlier := f.layers(other).Find(rule.Principal)
+				return earlier != nil && earlier.Until <= rule.Until
 			})
-		})
-		return f.putRules(rest)
+		}
+		if f.w.frozen == nil {
+			return f.putRules(&wire.FrozenRules{Holder: all.Holder(), Rules: slices.DeleteFunc(all.Flat().Rules, isCovered)})
+		}
+		var inBoth []string
+		for _, other := range covered {
+			switch earlier := f.layers(other); {
+			case shareBase(all, earlier):
+				return f.putRules(&wire.FrozenRules{Holder: all.Holder(), Rules: slices.DeleteFunc(rulesBeyond(all, earlier), isCovered)})
+			case sizeOf(earlier) < sizeOf(all):
+				inBoth = append(inBoth, principalsOf(earlier)...)
+			default:
+				inBoth = append(inBoth, principalsOf(all)...)
+			}
+		}
+		inBoth = slices.DeleteFunc(inBoth, func(principal string) bool { return all.Find(principal) == nil || !isCovered(all.Find(principal)) })
+		if isEmpty(all) {
+			return ""
+		}
+		return f.amend(name, all.Holder(), inBoth, func(string, *wire.FrozenRule) *wire.FrozenRule { return nil })
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
@@ -25,6 +26,9 @@ const (
 	holderPrefix = "Holder1/"
 	// excludedPrefix and a group say that some frozen revocation or end names it.
 	excludedPrefix = "Excluded1/"
+	// listedPrefix and the name of some exclusions say that their rules have lines. The value has those that have none,
+	// as a wire.FrozenRules.
+	listedPrefix = "Listed1/"
 	// epochKey counts the requests in which somebody has left such a group.
 	epochKey = "Epoch1"
 )
@@ -42,8 +46,16 @@ type frozenStore struct {
 	// lifted has the exclusions that lifts have changed.
 	lifted       map[string]bool
 	currentEpoch *int64
+	// ofHolder has the exclusions of the holders whose lines the request lifts. None is made until its changes have ended.
+	ofHolder map[string][]string
 	// ofOthers is exclusionsOfOthers, once a confined key's lift needs that.
 	ofOthers map[string][]string
+
+	// These are what departures_routes.go has worked out.
+	borne     map[string]*borne
+	causes    map[string]cause
+	contained map[[2]string]bool
+	surplus   map[[2]string][]*wire.FrozenRule
 }
 
 func (s *frozenStore) epoch() int64 {
@@ -57,10 +69,9 @@ func (s *frozenStore) epoch() int64 {
 
 func (s *frozenStore) record(name string) *wire.Frozen {
 	return memo(&s.records, name, func() *wire.Frozen {
-		value, _ := s.w.get(keys.FrozenKey(name))
-		record := &wire.Frozen{}
-		s.w.fail(record.UnmarshalVT(value))
-		return record
+		key := keys.FrozenKey(name)
+		value, _ := s.w.get(key)
+		return s.w.decodeFrozen(key, value)
 	})
 }
 
@@ -76,7 +87,7 @@ func (s *frozenStore) all() []string {
 
 // put stores a record unless it is there, and returns its name. A lift changes a record, which then no longer serves.
 func (s *frozenStore) put(record *wire.Frozen) (name string, isNew bool) {
-	for ; s.w.err == nil; record.Edition++ {
+	for record.Tracked = s.w.frozen != nil; s.w.err == nil; record.Edition++ {
 		encoded, err := record.MarshalVT()
 		s.w.fail(err)
 		name = keys.FrozenName(encoded)
@@ -118,9 +129,7 @@ func (s *frozenStore) putViewers(until map[string]int64) string {
 
 // stands reports whether any of a departure's exclusions has not been lifted.
 func (s *frozenStore) stands(departure string) bool {
-	return slices.ContainsFunc(s.record(departure).GetDeparture().GetExclusions(), func(name string) bool {
-		return slices.ContainsFunc(s.rules(name).GetRules(), func(rule *wire.FrozenRule) bool { return !rule.Lifted })
-	})
+	return slices.ContainsFunc(s.record(departure).GetDeparture().GetExclusions(), func(name string) bool { return !isEmpty(s.layers(name)) })
 }
 
 // withViewers returns a departure that also admits some more.
@@ -132,25 +141,36 @@ func (s *frozenStore) withViewers(name string, viewers []string) *wire.Departure
 // give adds a departure to an object, unless it has one that keeps out at least the same people.
 func (s *frozenStore) give(object string, draft *wire.DraftDeparture) (changed bool) {
 	w, wanted := s.w, draft.Departure
-	if slices.ContainsFunc(w.departureSlots(object), func(has *slot) bool {
-		other := s.record(string(has.fact.Target)).GetDeparture()
-		return has.present && other.GetEpoch() <= wanted.Epoch &&
-			isSubset(wanted.Exclusions, other.GetExclusions()) && isSubset(other.GetViewers(), wanted.Viewers)
+	if w.frozen != nil {
+		wanted = s.unborne(object, wanted)
+	} else if slices.ContainsFunc(w.departureSlots(object), func(has *slot) bool {
+		return has.present && hasSameRecords(s.record(string(has.fact.Target)).GetDeparture(), wanted)
 	}) {
+		wanted = nil
+	}
+	switch {
+	case wanted == nil:
 		return false
-	}
-	name, _ := s.put(&wire.Frozen{Departure: wanted})
-	key := keys.FactKey(object, keys.Departure, name)
-	if len(draft.Paths) > 0 {
+	case len(draft.Paths) > 0:
+		name, _ := s.put(&wire.Frozen{Departure: wanted})
 		paths := place{name: object, paths: draft.Paths}.pathsFrom(draft.Giver)
-		return w.restrict(key, provisional.With(restrictionOf(keys.Departure, nil), paths))
+		return w.restrict(keys.FactKey(object, keys.Departure, name), provisional.With(restrictionOf(keys.Departure, nil), paths))
+	case w.frozen != nil:
+		s.giveRoute(object, wanted)
+	default:
+		s.storeDeparture(object, wanted)
 	}
-	before := w.load(key)
+	return true
+}
+
+func (s *frozenStore) storeDeparture(object string, departure *wire.Departure) (_ *slot, isNew bool) {
+	name, _ := s.put(&wire.Frozen{Departure: departure})
+	before := s.w.load(keys.FactKey(object, keys.Departure, name))
 	after := before.clone()
 	after.put(nil, keys.ByHand) // so that no load takes it for a row of its own
-	w.store(before, after)
-	w.tx.Closes(key)
-	return true
+	s.w.store(before, after)
+	s.w.tx.Closes(after.key)
+	return after, !before.present
 }
 
 func isSubset(some, all []string) bool {
@@ -196,6 +216,7 @@ func checkWhole(object string, whole *wire.WholeDeparture) error {
 // noteBearer follows the storing of a departure's slot. One that is only suspected is listed as its question's.
 func (s *frozenStore) noteBearer(before, after *slot) {
 	name, object := string(after.fact.Target), after.fact.Name()
+	delete(s.borne, object)
 	switch {
 	case after.present:
 		s.w.setDerived(bearerPrefix, name, object, nil)
@@ -215,18 +236,52 @@ func (s *frozenStore) list(exclusions string) {
 		return
 	}
 	put(&s.listed, exclusions, true)
-	w, rules := s.w, s.rules(exclusions).Standing()
+	layers, name := s.layers(exclusions), exclusions
+	for _, layer := range layers {
+		s.listLayer(name, layer, layers)
+		name = layer.Base
+	}
+}
+
+// listLayer goes through a large layer only once. Its rules that a later layer has replaced wait until they stand.
+func (s *frozenStore) listLayer(name string, layer *wire.FrozenRules, of wire.Layers) {
+	w, key, isLarge := s.w, indexKey(listedPrefix, name, ""), s.w.frozen != nil && len(layer.Rules)*exclusionWeight >= leastForHead
+	unlisted, replaced := layer, &wire.FrozenRules{}
+	if isLarge {
+		w.tx.Closes(linesKey(layer.Holder))
+		if value, isListed := w.get(key); isListed {
+			unlisted = &wire.FrozenRules{}
+			w.fail(unlisted.UnmarshalVT(value))
+		}
+	}
+	for _, rule := range unlisted.Rules {
+		if of.Find(rule.Principal) != nil {
+			s.listLine(layer.Holder, rule.Principal)
+		} else if !rule.Lifted {
+			replaced.Rules = append(replaced.Rules, &wire.FrozenRule{Principal: rule.Principal})
+		}
+	}
+	if isLarge {
+		value, err := replaced.MarshalVT()
+		w.fail(err)
+		w.set(key, value)
+	}
+}
+
+// linesKey is closed in place of all of a holder's lines.
+func linesKey(holder string) []byte { return keys.LineKey(holder, "") }
+
+func (s *frozenStore) listLine(holder, principal string) {
+	w, key := s.w, keys.LineKey(holder, principal)
+	w.tx.Closes(key)
+	if w.has(keys.PinKey(key)) {
+		return
+	}
 	line := &wire.PermissionPin_Wish{Source: cmp.Or(w.req.Source, keys.ByHand), Reason: uint32(kept)}
 	pin, err := (&wire.PermissionPin{Wishes: []*wire.PermissionPin_Wish{line}}).MarshalVT()
 	w.fail(err)
-	for _, rule := range rules.Rules {
-		key := keys.LineKey(rules.Holder, rule.Principal)
-		w.tx.Closes(key)
-		if !w.has(keys.PinKey(key)) {
-			w.set(keys.PinKey(key), pin)
-			w.details.Held = append(w.details.Held, keys.Held(w.parse(key, nil), line))
-		}
-	}
+	w.set(keys.PinKey(key), pin)
+	w.details.Held = append(w.details.Held, keys.Held(w.parse(key, nil), line))
 }
 
 // lift applies the removal of a line, which ends one revocation or end in all the departures that have it.
@@ -237,12 +292,21 @@ func (s *frozenStore) lift(line *picketv1.Relationship) (changed bool) {
 	}
 	w.delete(keys.PinKey(key))
 	w.tx.Opens(key, line.Object)
-	for _, name := range w.suffixes(indexKey(holderPrefix, line.Object, "")) {
-		if rule := s.rules(name).Find(line.Subject); rule != nil {
-			rule.Lifted = true
+	if w.frozen != nil {
+		w.tx.Opens(linesKey(line.Object), line.Object)
+		w.frozen.tellHead(line.Object, viewerChange, line.Subject) // the next move freezes it anew if it stands at its holder
+	}
+	for _, name := range memo(&s.ofHolder, line.Object, func() []string { return w.suffixes(indexKey(holderPrefix, line.Object, "")) }) {
+		if s.rules(name).Find(line.Subject) == nil {
+			continue
+		}
+		if !s.lifted[name] {
+			s.records[name] = proto.CloneOf(s.record(name))
 			put(&s.lifted, name, true)
 		}
+		s.rules(name).Find(line.Subject).Lifted = true
 	}
+	s.contained = nil
 	return true
 }
 

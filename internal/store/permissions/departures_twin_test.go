@@ -18,6 +18,7 @@ import (
 	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 var (
@@ -297,6 +298,9 @@ func TestLoadsOfAnySizeTakeTheDeparturesThatTheModelDoes(t *testing.T) {
 	for seed := range uint64(200) {
 		for _, stepsAtOnce := range []int{0, 1 + int(seed%4)} {
 			t.Run(fmt.Sprint(seed, "by", stepsAtOnce), func(t *testing.T) {
+				if seed%8 < 4 {
+					permissions.WithSmallBounds(t)
+				}
 				n := &nights{
 					fixture: newFixture(t), r: rand.New(rand.NewPCG(seed, 8)), stepsAtOnce: stepsAtOnce, file: map[string]rules.Rule{},
 					docs: []string{"doc:a", "doc:b", "doc:c"}, owed: map[pair]map[string]bool{}, counted: counted,
@@ -314,6 +318,7 @@ func TestLoadsOfAnySizeTakeTheDeparturesThatTheModelDoes(t *testing.T) {
 				if stepsAtOnce == 0 && seed%4 == 0 {
 					n.checkReaders()
 				}
+				frozenRecords(n.fixture)
 			})
 		}
 	}

@@ -67,7 +67,8 @@
 // One that was abandoned is listed, and one that was kept is an ordinary wall.
 //
 // An end or a standing revocation is an exclusion (exclusions.go). What moves from under one takes a departure, a frozen
-// copy of its old path, by which readers decide (departures.go). readers.go is the one comparison of who reads two places.
+// copy of its old path, by which readers decide (departures.go). A move writes only what has changed since the last
+// (frozen_heads.go), and what nothing names is freed (frozen_txn.go). readers.go is the one comparison of who reads two places.
 //
 // # New names
 //

@@ -43,7 +43,10 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if tx.Protocol() >= wire.RulesProtocol {
 		tx = narrowingTxn{tx}
 	}
-	err := raw.Apply(tx, cmd.Raw)
+	var err error
+	if cmd.Raw != nil {
+		err = withFrozen(tx, true, func(tx store.Txn, _ *frozenTxn) error { return raw.Apply(tx, cmd.Raw) })
+	}
 	if err == nil && len(req.SourceNote) > 0 && tx.Revision() != 0 {
 		err = saveNote(tx, &req)
 	}
@@ -54,18 +57,28 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err != nil || len(req.Changes) == 0 && cmd.Answer == nil && !hasLateMoves(&cmd) && !givesDepartures(&cmd) {
 		return nil, err
 	}
-	k := newRecords(tx, cmd.KnownDocuments)
 	if tx.Replaying() {
-		return replay(k, &req)
+		return replay(newRecords(tx, cmd.KnownDocuments), &req)
 	}
+	var result []byte
+	err = withFrozen(tx, false, func(tx store.Txn, frozen *frozenTxn) (err error) {
+		result, err = applyRequest(tx, frozen, &cmd, &req, overtaken)
+		return err
+	})
+	return result, err
+}
+
+func applyRequest(tx store.Txn, frozen *frozenTxn, cmd *wire.PermissionCommand, req *picketv1.WritePermissionsRequest, overtaken bool) ([]byte, error) {
+	k := newRecords(tx, cmd.KnownDocuments)
+	k.frozen = frozen
 	w := &writer{
-		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, confined: cmd.Confined, inFolders: len(cmd.Premises) > 0,
+		records: k, req: req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, confined: cmd.Confined, inFolders: len(cmd.Premises) > 0,
 		own:       &picketv1.Confinement{Prefixes: cmd.OwnPrefixes, Folders: cmd.OwnFolders},
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
 	}
-	w.lackClock = lackClockOf(&cmd, tx.Protocol())
-	result, err := w.write(&cmd)
+	w.lackClock = lackClockOf(cmd, tx.Protocol())
+	result, err := w.write(cmd)
 	if cmd.DocumentsUnchecked && refusal.ReasonOf(err) == refusal.Unknown && slices.ContainsFunc(w.unknown, isDocument) {
 		err = refusal.Unavailable(refusal.NamesUnchecked, "the version store can't say whether these documents exist, "+
 			"and no permission names them: %s; try again, or set allow_unknown", refusal.List(w.unknown))

@@ -97,14 +97,30 @@ func (w *writer) grantees(principal string) map[string]int64 {
 		has := map[string]int64{principal: noEnd}
 		for queue := []string{principal}; len(queue) > 0; queue = queue[1:] {
 			member := queue[0]
-			for _, group := range w.targets(member, keys.MemberOf) {
-				end := min(has[member], w.endOfGrant(member, keys.MemberEnd, group))
-				if end > has[group] && w.load(keys.FactKey(member, keys.MemberOf, group)).grants() {
-					has[group], queue = end, append(queue, group)
+			for _, in := range w.grantingGroups(member) {
+				if end := min(has[member], in.until); end > has[in.group] {
+					has[in.group], queue = end, append(queue, in.group)
 				}
 			}
 		}
 		return has
+	})
+}
+
+type membership struct {
+	group string
+	until int64
+}
+
+// grantingGroups returns those that a user or group is directly in, but not for walls only.
+func (w *writer) grantingGroups(member string) []membership {
+	return memo(&w.access.granting, member, func() (all []membership) {
+		for _, group := range w.targets(member, keys.MemberOf) {
+			if w.load(keys.FactKey(member, keys.MemberOf, group)).grants() {
+				all = append(all, membership{group, w.endOfGrant(member, keys.MemberEnd, group)})
+			}
+		}
+		return all
 	})
 }
 
@@ -135,6 +151,7 @@ func (w *writer) hasOtherReaders(folder []byte, allowed readers) bool {
 type accessCache struct {
 	viewers    map[string]*viewerSet
 	grantees   map[string]map[string]int64
+	granting   map[string][]membership
 	exclusions map[string]*viewerSet
 	origins    map[string][]string
 	keptOut    map[string][]string

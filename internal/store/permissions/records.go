@@ -21,6 +21,8 @@ type records struct {
 	links  linkCache
 	// hasProvisional is anyProvisional's.
 	hasProvisional *bool
+	// frozen is beneath tx, unless the entry is of an earlier protocol.
+	frozen *frozenTxn
 }
 
 func newRecords(tx store.Txn, knownDocuments []string) *records {

@@ -40,8 +40,11 @@ func (Machine) NeedsUpgrade(view *state.View) (bool, error) {
 }
 
 // Upgrade implements state.Upgrader. It does nothing if a restore has begun since it was proposed.
-func (Machine) Upgrade(tx state.Txn) error {
+func (Machine) Upgrade(tx state.Txn) error { return withFrozen(tx, false, upgrade) }
+
+func upgrade(tx state.Txn, frozen *frozenTxn) error {
 	k := newRecords(tx, nil)
+	k.frozen = frozen
 	for _, key := range upgradeWaitsFor {
 		if k.has(key) {
 			return k.err

@@ -161,7 +161,7 @@ func (c *converter) freezeAsLeft(object string, left departure) (drafts []*wire.
 func (c *converter) withoutNewcomers(f leftFolder) (all []exclusions) {
 	then := c.view.asAt(departure{f}, f.Name, c.view.exclusionsOf(f.Name)).until
 	for _, e := range c.readExclusions(f.Name, scope{}) {
-		rules := c.rules(e.name).Standing()
+		rules := c.layers(e.name).Flat()
 		rules.Rules = slices.DeleteFunc(rules.Rules, func(rule *wire.FrozenRule) bool {
 			_, wasThere := then[rule.Principal]
 			return !wasThere && rule.Principal != keys.Everyone

@@ -12,29 +12,79 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// listDepartures reads the frozen rules at a later revision than the page's. Only a lift can have changed them.
+// mostRereadings bounds how often one page goes back for departures that have been replaced while it was read.
+const mostRereadings = 10
+
+// listDepartures reads the frozen rules at a later revision than the page's. A lift may have changed them, and the
+// records of a departure that has been replaced may be gone. The page then has its object's present departures.
 func (s *Service) listDepartures(ctx context.Context, req *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error) {
-	store := s.stores[token.Permissions]
 	p, err := s.readDepartures(ctx, req)
 	if err != nil {
 		return nil, err
 	}
+	store := s.stores[token.Permissions]
 	fence, err := store.Fence(ctx)
 	if err != nil {
 		return nil, err
 	}
+	revision := fence.GetRevision()
+	departures, err := PresentDepartures(p.ops, func(wanted *wire.GetRequest) ([]*wire.Op, error) {
+		wanted.AtLeast = revision
+		found, err := store.Get(ctx, wanted)
+		revision = max(revision, found.GetPosition().GetPoint().GetRevision())
+		return found.GetOps(), err
+	})
+	return &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token, Departures: departures}, err
+}
+
+// PresentDepartures is DeparturesIn for facts that may be older than the store which read answers from.
+func PresentDepartures(facts []*wire.Op, read func(*wire.GetRequest) ([]*wire.Op, error)) (*picketv1.Departures, error) {
+	var err error
 	known := map[string][]byte{}
-	departures, damage := DeparturesIn(p.ops, func(key []byte) []byte {
+	get := func(key []byte) []byte {
 		if known[string(key)] == nil && err == nil {
-			var found *wire.GetResponse
-			found, err = store.Get(ctx, &wire.GetRequest{Keys: [][]byte{key}, AtLeast: fence.GetRevision()})
-			for _, op := range found.GetOps() {
+			var found []*wire.Op
+			found, err = read(&wire.GetRequest{Keys: [][]byte{key}})
+			for _, op := range found {
 				known[string(key)] = op.Value
 			}
 		}
 		return known[string(key)]
-	})
-	return &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token, Departures: departures}, cmp.Or(err, damage)
+	}
+	for rereadings := 0; ; rereadings++ {
+		departures, damage := DeparturesIn(facts, get)
+		if damage == nil || err != nil || rereadings == mostRereadings {
+			return departures, cmp.Or(err, damage)
+		}
+		again := &wire.GetRequest{}
+		facts = slices.DeleteFunc(slices.Clone(facts), func(op *wire.Op) bool {
+			object := lackingRecords(op, get)
+			if object != "" {
+				again.Prefixes = append(again.Prefixes, keys.FactKey(object, keys.Departure, ""), keys.WaitingKey(object))
+			}
+			return object != ""
+		})
+		if err == nil {
+			var present []*wire.Op
+			present, err = read(again)
+			facts = append(facts, present...)
+		}
+	}
+}
+
+// lackingRecords returns the object of a departure, or of waiting ones, if a record is missing. Otherwise it returns "".
+func lackingRecords(op *wire.Op, get func(key []byte) []byte) (object string) {
+	var err error
+	if bytes.HasPrefix(op.GetKey(), keys.WaitingKeys) {
+		object, _, err = keys.WaitingDepartures(op, get)
+	} else if fact, _ := keys.ParseFact(op.GetKey(), op.GetValue()); fact.Relation == keys.Departure {
+		object = fact.Name()
+		_, err = keys.WholeDeparture(string(fact.Target), get)
+	}
+	if err == nil {
+		return ""
+	}
+	return object
 }
 
 // readDepartures begins the first page with those that wait at withheld ids. It reads them first, so that one which is
