@@ -25,11 +25,15 @@ type skip struct {
 	// withheld says which titles and values are, and days gives contents the dates that may be shown.
 	withheld []*wire.WithheldLabel
 	days     map[uint64]int64
+	// labels has, by content, the place in withheld of its last label, which is the one that a shard goes by.
+	labels map[uint64]int
 
 	// order numbers all of those as they were found. The latest request had the first told, and toldWithheld of withheld.
 	order              map[mistake]int
 	told, toldWithheld int
 	since              time.Time
+	// hasAllWithheld says that withheld has had all that one snapshot withholds.
+	hasAllWithheld bool
 }
 
 // A mistake is one entry of a skip.
@@ -38,8 +42,6 @@ type mistake struct {
 	content uint64
 	// number is a chunk's position, a day, or whatever makes the mistake a new one.
 	number int64
-	// label is an encoded wire.WithheldLabel.
-	label string
 }
 
 type mistakeKind uint8
@@ -54,7 +56,7 @@ const (
 // mistakes returns the source's skip, which it makes if need be.
 func (from *source) mistakes() *skip {
 	if from.skip == nil {
-		from.skip = &skip{days: map[uint64]int64{}, order: map[mistake]int{}, since: time.Now()}
+		from.skip = &skip{days: map[uint64]int64{}, labels: map[uint64]int{}, order: map[mistake]int{}, since: time.Now()}
 	}
 	return from.skip
 }

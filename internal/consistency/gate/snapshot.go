@@ -94,6 +94,6 @@ func (s *Snapshot) LiesIn(doc string, folders map[string]bool) bool {
 func (s *Snapshot) IsOccupied(folder string) bool { return s.state.IsOccupied(folder) }
 
 // RelabelledUntil is [mirror.Snapshot.RelabelledUntil].
-func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint64, isWanted func(doc string, revision uint64, isPatch bool) bool) uint64 {
+func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint64, isWanted func(doc string, revision uint64) bool) uint64 {
 	return s.state.RelabelledUntil(oldest, indexed, isWanted)
 }

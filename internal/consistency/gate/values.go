@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,15 +102,22 @@ type Unchecked struct {
 	version mirror.Version
 }
 
-// Unchecked returns those that are wanted, and that the user may see.
-func (s *Snapshot) Unchecked(isWanted func(doc string) bool) (docs []Unchecked) {
-	for _, doc := range s.state.ValuesWithheldSince(math.MaxUint64) {
+// Unchecked returns up to so many of those that are wanted, and that the user may see. It passes over any that have changed after
+// a revision of the version store.
+func (s *Snapshot) Unchecked(since uint64, most int, isWanted func(doc string) bool) (docs []Unchecked) {
+	for doc := range s.state.InDoubt(since) {
 		if latest, ok := s.state.Latest(doc); ok && isWanted(doc) {
 			docs = append(docs, Unchecked{doc, latest})
+		}
+		if len(docs) == most {
+			break
 		}
 	}
 	return docs
 }
+
+// HasUnchecked is [mirror.Snapshot.HasDoubts].
+func (s *Snapshot) HasUnchecked(since uint64) bool { return s.state.HasDoubts(since) }
 
 // CompareAll compares some documents' values, and reports whether it could. It gives up once one has failed. Each outcome
 // stands for the rest of the read, so CheckValues neither waits nor fails because a shard has proposed one of them.

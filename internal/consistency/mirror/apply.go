@@ -218,7 +218,7 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 		moved: len(v.PresentIds) > 0,
 	})
 	r := &s.retractions[s.documents.number(s.documents.hash(name))]
-	r.Relabellings.noteVersion(name, &v, r.Titles[string(name)], binary.LittleEndian.Uint64(d.content[:]) != v.Content, s.applying)
+	r.Relabellings.noteVersion(name, &v, binary.LittleEndian.Uint64(d.content[:]) != v.Content, s.applying)
 	binary.LittleEndian.PutUint64(d.content[:], v.Content)
 	r.note(name, v.RetractedChunks, title, keys.LabelUnchecked(string(name), &v), v.PresentIds)
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -17,7 +18,7 @@ import (
 func neededAt(s *state, user string, last uint64) (needed []uint64) {
 	snap := s.snapshot(token.Token{Pair: token.Pair{token.Versions: {Revision: last}}}, user)
 	for at := uint64(1); at <= last; at++ {
-		needed = append(needed, snap.RelabelledUntil(at, func(keys.Bucket) uint64 { return at }, func(string, uint64, bool) bool { return true }))
+		needed = append(needed, snap.RelabelledUntil(at, func(keys.Bucket) uint64 { return at }, func(string, uint64) bool { return true }))
 	}
 	return needed
 }
@@ -37,14 +38,14 @@ func stateAfter(t *testing.T, loaded bool, records ...*wire.Version) *state {
 	return s
 }
 
-func TestOnlyAShardBetweenARetractionAndItsCheckLacksTheLabel(t *testing.T) {
+func TestNoShardLacksALabelThatWasCleared(t *testing.T) {
 	whole := &wire.Version{Number: 1, Content: 7, Chunks: 2, Written: 1}
 	struck := &wire.Version{Number: 1, Content: 7, Chunks: 2, Written: 2, RetractedChunks: []uint32{1}}
 	cleared := proto.CloneOf(struck)
 	cleared.Marked, cleared.TitleCheck = keys.RetractedExtent(struck), &wire.TitleCheck{RetractedChunks: 1, Written: 3}
 	for _, loaded := range []bool{false, true} {
 		s := stateAfter(t, loaded, whole, struck, cleared)
-		require.Equal(t, []uint64{0, 3, 0}, neededAt(s, "ana", 3), fmt.Sprint("loaded: ", loaded))
+		require.Equal(t, []uint64{0, 0, 0}, neededAt(s, "ana", 3), fmt.Sprint("loaded: ", loaded))
 		require.Equal(t, []uint64{0, 0, 0}, neededAt(s, "bo", 3))
 	}
 }
@@ -58,4 +59,17 @@ func TestEveryShardBeforeAPatchLacksTheDocument(t *testing.T) {
 	for _, loaded := range []bool{false, true} {
 		require.Equal(t, append(slices.Repeat([]uint64{last}, last-1), 0), neededAt(stateAfter(t, loaded, records...), "ana", last))
 	}
+}
+
+// The title was withheld at revision 2, and a value at some later one, which the record doesn't name.
+func TestALoadedMirrorTakesEveryEarlierShardToHaveAWithheldValue(t *testing.T) {
+	const loadedAt = 9
+	v := &wire.Version{Number: 1, Content: 7, Chunks: 2, Written: 2, RetractedChunks: []uint32{1}, Marked: 1}
+	v.TitleCheck, v.WithheldValues = &wire.TitleCheck{RetractedChunks: 1, Retracted: true, Written: 2}, markset.TitleComparedSet()
+	m, at := New(), &wire.Position{Point: &wire.Point{History: 1, Revision: loadedAt}}
+	require.NoError(t, m.Load(token.Versions, []*wire.Op{version("d", v)}))
+	m.Start([2]*wire.Position{at, at})
+	snap := m.state.snapshot(token.Token{}, "ana")
+	require.Equal(t, []string{"d"}, snap.ValuesWithheldSince(loadedAt-1))
+	require.Empty(t, snap.ValuesWithheldSince(loadedAt))
 }

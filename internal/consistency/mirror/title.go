@@ -63,3 +63,17 @@ func (s *Snapshot) ValuesWithheldSince(revision uint64) (docs []string) {
 	}
 	return docs
 }
+
+// dateWithheld follows a load at a revision of the version store. No record says when its values were compared, and a shard
+// keeps them indexed until then. So any shard from before the load may have them.
+func (s *state) dateWithheld(loadedAt uint64) {
+	for i := range s.retractions {
+		r := &s.retractions[i]
+		for doc, title := range r.Titles {
+			if title.WithholdsAny() && !title.WithholdsSince(loadedAt) {
+				title.ValuesChanged = loadedAt
+				r.note([]byte(doc), r.Chunks[doc], title, r.Unmarked[doc], r.PresentIDs[doc])
+			}
+		}
+	}
+}

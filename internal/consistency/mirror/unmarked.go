@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"iter"
 	"maps"
 	"slices"
 )
@@ -15,6 +16,43 @@ func (m *Mirror) Unmarked() (docs []string) {
 		docs = append(docs, some...)
 	}
 	return docs
+}
+
+// inDoubt yields the documents whose values have been waiting to be compared since a revision of the version store, or longer.
+func (s *state) inDoubt(since uint64) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := range s.retractions {
+			r := &s.retractions[i]
+			for doc := range r.Unmarked {
+				if title := r.Titles[doc]; title.WithheldValues.All && title.ValuesChanged <= since && !yield(doc) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// InDoubt yields those. The user may not see them all.
+func (s *Snapshot) InDoubt(since uint64) iter.Seq[string] { return s.state.inDoubt(since) }
+
+// HasDoubts reports whether there are any.
+func (s *Snapshot) HasDoubts(since uint64) bool {
+	for range s.state.inDoubt(since) {
+		return true
+	}
+	return false
+}
+
+// CountChunks returns how many the latest versions of some documents have. It is a hint, from no snapshot.
+func (m *Mirror) CountChunks(docs []string) (chunks int) {
+	for some := range slices.Chunk(docs, 256) {
+		m.mu.RLock()
+		for _, doc := range some {
+			chunks += int(m.state.recordOf(doc).chunks)
+		}
+		m.mu.RUnlock()
+	}
+	return chunks
 }
 
 // IsRetracted reports whether a document may be retracted, wholly or in part. It is a hint, from no snapshot.

@@ -56,6 +56,8 @@ func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.
 	return view.IndexCaller(ctx), err
 }
 
+func (searchHost) StandAside(ctx context.Context) { lanes.TicketOf(ctx).End() }
+
 func (searchHost) Charge(ctx context.Context, bytes int) error { return lanes.Charge(ctx, bytes) }
 
 // queryEmbedder returns nil if the cluster has no endpoint.

@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -22,9 +23,11 @@ const (
 	markBatch = 32
 	// Each gateway marks its own share of the documents at once. It takes another's after leaveToOwner, since that may be down.
 	leaveToOwner = 3 * time.Second
-	// parallelMarkings is how many batches are worked on at once, so that a long document holds up only its own.
-	parallelMarkings = 4
-	// A document whose text can't be read is tried ever less often, since its shard may be away for long.
+	// A batch is of one shard. So many are worked on at once, so that a long document holds up only its own batch, and a shard
+	// that is away only its own documents.
+	parallelMarkings, markingsOfAShard = 16, 4
+	// A document whose text can't be read is tried ever less often, since its shard may be away for long. That ends once another of
+	// the shard's has been read after such a failure.
 	longestMarkPause = 10 * time.Second
 	// forgetAfter is how old a debt must be before its text is given up for lost. A repeated put may yet bring it back.
 	forgetAfter = 5 * time.Second
@@ -45,12 +48,16 @@ func (svc *Service) markRetracted(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		svc.markFault.Store(overdueFault(debts.update(m.Unmarked(), svc.ownShare(), time.Now())))
-		for batch := debts.take(time.Now()); batch != nil; batch = debts.take(time.Now()) {
+		homeOf := func(string) int { return 0 }
+		if layout, err := svc.CurrentLayout(ctx); err == nil {
+			homeOf = layout.Home
+		}
+		svc.markFault.Store(overdueFault(debts.update(m.Unmarked(), svc.ownShare(), homeOf, time.Now())))
+		for batch, ok := debts.take(time.Now()); ok; batch, ok = debts.take(time.Now()) {
 			workers.Go(func() {
-				for batch := batch; batch != nil && ctx.Err() == nil; batch = debts.take(time.Now()) {
-					svc.markDocuments(ctx, batch, &debts)
-					debts.finish(batch, time.Now())
+				for batch, ok := batch, true; ok && ctx.Err() == nil; batch, ok = debts.take(time.Now()) {
+					read := svc.markDocuments(ctx, batch.ids, &debts)
+					debts.finish(batch, read, time.Now())
 				}
 			})
 		}
@@ -64,25 +71,43 @@ func (svc *Service) ownShare() func(id string) bool {
 	return func(id string) bool { return own < 0 || xxh3.HashString(id)%uint64(len(gateways)) == uint64(own) }
 }
 
-func (svc *Service) markDocuments(ctx context.Context, ids []string, debts *debtSchedule) {
+// markDocuments returns the documents of which it has learnt something.
+func (svc *Service) markDocuments(ctx context.Context, ids []string, debts *debtSchedule) (read map[string]bool) {
 	timed, cancel := context.WithTimeout(ctx, lanes.WriteTimeout)
 	defer cancel()
 	ticket, err := svc.Lanes.Marking.Open(svc.Node.Name)
 	if err != nil {
-		return
+		return nil
 	}
 	defer ticket.Close()
-	notes := svc.Loading().MarkRetracted(context.WithValue(timed, lanes.TicketKey{}, ticket), ids, nil)
+	notes, reindexed := svc.Loading().Judge(context.WithValue(timed, lanes.TicketKey{}, ticket), ids, nil)
 	tooSoon := map[string]bool{}
 	for _, note := range notes {
 		tooSoon[note.Id] = tooSoon[note.Id] || note.Learned.GetForgotten() && debts.age(note.Id, time.Now()) < forgetAfter
 	}
-	if notes = slices.DeleteFunc(notes, func(note *wire.VersionCommand_Note) bool { return tooSoon[note.Id] }); len(notes) == 0 {
-		return
+	notes = slices.DeleteFunc(notes, func(note *wire.VersionCommand_Note) bool { return tooSoon[note.Id] })
+	free, costly := verdicts{notes, reindexed}.split()
+	svc.commitNotes(ctx, free)
+	if leave, ok := svc.pacing.admitVerdicts(timed, svc.Node.Name, reindexed, svc.Cluster.Config().Shards()); ok {
+		leave(svc.commitNotes(ctx, costly))
 	}
-	if _, err := svc.ownWrite().commit(ctx, &wire.VersionCommand{Notes: notes}, &wire.VersionResult{}); err != nil {
+	read = map[string]bool{}
+	for _, note := range notes {
+		read[note.Id] = true
+	}
+	return read
+}
+
+// commitNotes returns where the store has them, or nothing.
+func (svc *Service) commitNotes(ctx context.Context, notes []*wire.VersionCommand_Note) (committed token.Point) {
+	if len(notes) == 0 {
+		return committed
+	}
+	w := svc.ownWrite()
+	if _, err := w.commit(ctx, &wire.VersionCommand{Notes: notes}, &wire.VersionResult{}); err != nil {
 		svc.Log.Debug("marking retracted text will be tried again", "cause", err)
 	}
+	return w.committed
 }
 
 func overdueFault(ids []string) *string {
@@ -103,74 +128,3 @@ func (svc *Service) reportMarking(status *wire.NodeStatus) {
 	}
 }
 
-// A debtSchedule says when each document with a debt is tried. It is safe for concurrent use.
-type debtSchedule struct {
-	mu      sync.Mutex
-	debts   map[string]*attempts
-	batches int // that are being worked on
-}
-
-type attempts struct {
-	first, next time.Time
-	running     bool
-}
-
-// update takes the documents that have debts now, and returns those that are overdue.
-func (s *debtSchedule) update(ids []string, isOwn func(id string) bool, now time.Time) (overdue []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	earlier := s.debts
-	s.debts = make(map[string]*attempts, len(ids))
-	for _, id := range ids {
-		if s.debts[id] = earlier[id]; s.debts[id] == nil {
-			if s.debts[id] = (&attempts{first: now}); !isOwn(id) {
-				s.debts[id].next = now.Add(leaveToOwner)
-			}
-		}
-		if now.Sub(s.debts[id].first) > markOverdue {
-			overdue = append(overdue, id)
-		}
-	}
-	slices.Sort(overdue)
-	return overdue
-}
-
-// take returns a batch to work on, or nil if none is due or enough are being worked on.
-func (s *debtSchedule) take(now time.Time) (batch []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.batches == parallelMarkings {
-		return nil
-	}
-	for id, a := range s.debts {
-		if !a.running && !now.Before(a.next) {
-			if a.running, batch = true, append(batch, id); len(batch) == markBatch {
-				break
-			}
-		}
-	}
-	if batch != nil {
-		s.batches++
-	}
-	return batch
-}
-
-func (s *debtSchedule) age(id string, now time.Time) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if a := s.debts[id]; a != nil {
-		return now.Sub(a.first)
-	}
-	return 0
-}
-
-func (s *debtSchedule) finish(batch []string, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.batches--
-	for _, id := range batch {
-		if a := s.debts[id]; a != nil {
-			a.running, a.next = false, now.Add(min(max(markEvery, now.Sub(a.first)/2), longestMarkPause))
-		}
-	}
-}

@@ -31,12 +31,17 @@ const (
 	putOverhead = 1 << 10
 	// mostWaitingBytes leaves half of the lane to the puts under way, and to repeats.
 	mostWaitingBytes = 2 * validate.MaxRequestBytes
+	// chunkBytes is what a stored chunk counts for when it is indexed again. A flow learns its rate in the same measure.
+	chunkBytes = 1 << 10
 )
 
-// pacing is the state by which puts and patches wait for the index. Nothing else waits for it.
+// pacing is the state by which all that gives a shard new rows waits for the index: puts, patches and verdicts (verdicts.go).
+// No restriction waits for it.
 type pacing struct {
 	*inflow.Regulator
 	intake atomic.Pointer[fanout.Intake]
+	// countChunks returns how many some stored documents have.
+	countChunks func(ids []string) int
 }
 
 // A pacedPut is in the context of an admitted request.
@@ -66,7 +71,7 @@ func (svc *Service) PacePuts(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, req)
 		}
 		ctx = admission.Apart(ctx, flow)
-		put, err := svc.awaitTurn(ctx, flow, req.Any().(writeRequest).GetRequestId())
+		put, err := svc.awaitTurn(ctx, flow, svc.pacing.workOf(ctx, req.Any()), req.Any().(writeRequest).GetRequestId())
 		if err != nil {
 			return nil, err
 		}
@@ -104,7 +109,7 @@ func (svc *Service) flowOf(ctx context.Context, req any) (_ inflow.Flow, isPaced
 		flow.Single = len(req.Documents) == 1
 		return flow, !req.GetLoad().GetOnlyExpiries()
 	case *picketv1.PatchDocumentsRequest:
-		flow.Single = len(req.Patches) == 1
+		flow.Single, flow.Relabels = len(req.Patches) == 1, true
 		return flow, true
 	}
 	return flow, false
@@ -112,9 +117,33 @@ func (svc *Service) flowOf(ctx context.Context, req any) (_ inflow.Flow, isPaced
 
 func sizeOf(ctx context.Context) int { return putOverhead + lanes.RequestBytes(ctx) }
 
+// workOf returns what a request costs the index, in bytes of a put. A patch costs a put of its whole document.
+func (p *pacing) workOf(ctx context.Context, req any) int {
+	var patched []string
+	if req, isPatch := req.(*picketv1.PatchDocumentsRequest); isPatch {
+		for _, patch := range req.Patches {
+			patched = append(patched, patch.GetDocumentId())
+		}
+	}
+	return sizeOf(ctx) + p.workToReindex(patched)
+}
+
+// workToReindex is workOf for some stored documents. It is at most that of the largest put.
+func (p *pacing) workToReindex(ids []string) int {
+	return min(p.countChunks(ids)*chunkBytes, validate.MaxRequestBytes)
+}
+
+func (svc *Service) countChunks(ids []string) int {
+	m, err := svc.Follower.Mirror()
+	if err != nil {
+		return 0
+	}
+	return m.CountChunks(ids)
+}
+
 // awaitTurn returns no put for a repeat that would have had to wait. It makes no version, and needs no turn.
-func (svc *Service) awaitTurn(ctx context.Context, flow inflow.Flow, requestID string) (_ *pacedPut, err error) {
-	put := svc.pacing.Enter(time.Now(), flow, sizeOf(ctx))
+func (svc *Service) awaitTurn(ctx context.Context, flow inflow.Flow, size int, requestID string) (_ *pacedPut, err error) {
+	put := svc.pacing.Enter(time.Now(), flow, size)
 	if put == nil {
 		if svc.isRepeat(ctx, requestID) {
 			return nil, nil

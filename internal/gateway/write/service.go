@@ -48,6 +48,7 @@ type Service struct {
 func New(v *view.View, keeper *secrets.Keeper) *Service {
 	svc := &Service{View: v, secrets: keeper}
 	svc.pacing.Regulator = inflow.New(defaultLead, mostWaitingBytes)
+	svc.pacing.countChunks = svc.countChunks
 	svc.traces.open(v.Node.DataDir)
 	svc.noteRemovals()
 	svc.serveEndpoint()

@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/gateway/write/loading"
 	"larkmoor.example/picket/internal/schema/content"
@@ -206,15 +207,26 @@ func (svc *Service) tryRetract(
 	}
 	brief, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	notes := make(chan []*wire.VersionCommand_Note, 1)
-	go func() { notes <- service.MarkRetracted(brief, ids, retractions) }()
+	judged := make(chan verdicts, 1)
+	go func() {
+		notes, reindexed := service.Judge(brief, ids, retractions)
+		judged <- verdicts{notes, reindexed}
+	}()
 	w, err := svc.newWrite(ctx, token.Versions, req)
 	if err != nil {
 		return nil, err
 	}
+	var ready verdicts
 	select {
-	case cmd.Notes = <-notes:
+	case ready = <-judged:
 	case <-time.After(2 * markTimeout): // it is busy with a long document
+	}
+	cancel()
+	cmd.Notes, _ = ready.split()
+	leave, isAdmitted := svc.pacing.admitVerdicts(brief, credential.Of(ctx).Name, ready.costly, svc.Cluster.Config().Shards())
+	if isAdmitted { // or else the costly ones are left to markRetracted
+		cmd.Notes = ready.notes
+		defer func() { leave(w.committed) }()
 	}
 	w.command.Bulk = isBulkRestriction(cmd)
 	var result wire.VersionResult

@@ -62,6 +62,23 @@ func (x *Index) HasWordInText(scorer *keyword.Scorer, row uint32) bool {
 	})
 }
 
+// AnyInText returns a test of whether a row may have any of some terms in its own text, and not only in its label. It is for
+// rows that a search has just found by those terms, so it verifies no posting.
+func (x *Index) AnyInText(terms ...keyword.Term) func(row uint32) bool {
+	lists := make([]list, len(terms))
+	for i, term := range terms {
+		lists[i] = x.list(term)
+	}
+	return func(row uint32) bool {
+		for i := range lists {
+			if lists[i].at(row).InText() {
+				return true
+			}
+		}
+		return false
+	}
+}
+
 // HasText reports whether the index is of the format that keeps its rows' texts.
 func (x *Index) HasText() bool { return x.dictionary != nil }
 

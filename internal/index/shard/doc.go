@@ -40,7 +40,7 @@
 //   - A folder that is made, moves or changes level is grafted onto its parent, and all folders are ordered again
 //     every twenty seconds or so. A batch takes 0.3 ms among a million folders.
 //   - A new version makes a tiny segment, and marks the old rows dead. That takes about 55 µs. So does a title that is
-//     withheld or cleared (title.go).
+//     found to repeat retracted text (title.go).
 //
 // # Merges and restarts
 //

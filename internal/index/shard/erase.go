@@ -142,7 +142,7 @@ func (seg *segment) erase(rows []sets.Run, path string) error {
 }
 
 // unwantedRows returns the dead and retracted rows that are not erased yet. It needs the segment to be busy, and
-// takes no lock: rows that die meanwhile wait for the next time.
+// takes no lock: rows that die meanwhile wait for the next time. So does a row that has the label of a live document.
 func (s *Shard) unwantedRows(seg *segment) (runs []sets.Run) {
 	add := func(row uint32) {
 		if !seg.vectors.IsErased(row) {
@@ -162,8 +162,9 @@ func (s *Shard) unwantedRows(seg *segment) (runs []sets.Run) {
 			if !seg.slots[i].state().is(live) {
 				continue // the chunks may be a later version's
 			}
+			hasLabel := seg.omission(i).leading
 			for _, chunk := range chunks {
-				if chunk < uint64(rows.End-rows.Start) {
+				if chunk < uint64(rows.End-rows.Start) && chunk != hasLabel {
 					add(rows.Start + uint32(chunk))
 				}
 			}
@@ -183,5 +184,5 @@ func (s *Shard) canRevive(u Update, at place) bool {
 			return false
 		}
 	}
-	return seg.Key(at.slot) == u.content() && seg.omission(at.slot) == u.omission()
+	return seg.Key(at.slot) == u.content() && u.keeps(seg.omission(at.slot))
 }

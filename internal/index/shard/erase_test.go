@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // savedChunks returns the chunks of a document whose vectors are in some file. It has none while a file is changing.
@@ -39,7 +41,6 @@ func (w *twin) awaitSaved(doc string, want ...uint32) {
 }
 
 // cleared says that a version's retracted chunks have marks, and that its title and metadata repeat none of them.
-// Only such a version keeps its rows.
 func cleared(v *wire.Version) *wire.Version {
 	v.Marked, v.TitleCheck = keys.RetractedExtent(v), &wire.TitleCheck{RetractedChunks: uint32(len(v.RetractedChunks))}
 	return v
@@ -73,7 +74,7 @@ func retractVectors(t *testing.T, w *twin) {
 	require.EqualValues(t, 1, w.source.reads.Load(), "only the erased rows are made again")
 }
 
-// A document gets new rows when its label comes into doubt, and again when it is cleared. Both times its content
+// A document gets new rows when its title is withheld, and again when a value is. Both times its content
 // may still have the retracted chunk.
 func TestARetractedChunkLeavesTheDiskAfterItsRowsAreMadeAgain(t *testing.T) {
 	w := newTwin(t, 1, small)
@@ -96,8 +97,10 @@ func TestARetractedChunkLeavesTheDiskAfterItsRowsAreMadeAgain(t *testing.T) {
 		return &wire.Version{Content: u.Version.Content, Chunks: 4, RetractedChunks: []uint32{1}}
 	}
 	checked := struck()
-	checked.TitleCheck = &wire.TitleCheck{RetractedChunks: 1}
-	for i, v := range []*wire.Version{struck(), checked, cleared(struck())} {
+	checked.TitleCheck = &wire.TitleCheck{RetractedChunks: 1, Retracted: true}
+	marked := proto.CloneOf(checked)
+	marked.Marked, marked.WithheldValues = 1, fingerprint.AllValues(&picketv1.Document{Metadata: map[string]string{"day": "struck"}})
+	for i, v := range []*wire.Version{struck(), checked, marked} {
 		save(v, fmt.Sprint("b", i, "-"))
 		w.shard.Erase()
 		w.awaitSaved(u.Doc, 0, 2, 3)

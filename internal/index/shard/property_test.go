@@ -83,8 +83,11 @@ func (w world) changeVersion() Update {
 		v.RetractedChunks = append(v.RetractedChunks, w.rng.Uint32N(v.Chunks))
 		slices.Sort(v.RetractedChunks)
 		v.RetractedChunks = slices.Compact(v.RetractedChunks)
-		if retracted := uint32(len(v.RetractedChunks)); (retracted+v.Chunks)%2 == 0 { // otherwise the title is withheld
+		switch (uint32(len(v.RetractedChunks)) + v.Chunks) % 3 { // otherwise the title is in doubt
+		case 0:
 			cleared(v)
+		case 1:
+			cleared(v).TitleCheck.Retracted = true
 		}
 	}
 	return Update{name, v}

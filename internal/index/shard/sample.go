@@ -75,7 +75,7 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 		}
 		for ; tier >= 0; tier-- {
 			q.drawn = q.wordSearcher().AppendTier(q.drawn[:0], x, keyword.Term(term), tier, slice, among)
-			q.dropDrawnByWithheld(keyword.Term(term))
+			q.dropDrawnByWithheld(x, keyword.Term(term))
 			list = q.addDrawn(list, x)
 			if len(list) == limit && inverted.TierOf(list[limit-1].lot) >= tier {
 				break

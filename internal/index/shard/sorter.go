@@ -76,17 +76,15 @@ func (s *sorter) eachPart(search func()) {
 	}
 }
 
-// searchOrdered searches the current part's documents that have a number, a date or an unchecked value.
+// searchOrdered searches the current part's documents that have a number or a date.
 func (s *sorter) searchOrdered() {
 	p, rest := s.part, s.numbers
 	values := p.Dictionary.Values[rest.Start:rest.End]
-	unchecked := sort.Search(len(values), func(i int) bool { return values[i] != metadata.Unchecked })
 	rest.Start += uint32(sort.Search(len(values), func(i int) bool { return values[i].Ordered() }))
-	if unchecked == 0 && rest.Start == rest.End {
+	if rest.Start == rest.End {
 		return
 	}
 	plan := s.planRows()
-	s.searchValues(plan, sets.Span{Start: s.numbers.Start, End: s.numbers.Start + uint32(unchecked)})
 	planned := nearest.CountRows(plan)
 	documents := planned * int(p.Size()) / p.Rows()
 	if s.scorer != nil && s.scorer.Condition == nil {
@@ -208,8 +206,7 @@ func (s *sorter) termsOf(slot uint32) []uint32 {
 	s.effort.Spend(readingEffort)
 	if left, ok := s.valuesLeft(slot, told, s.order.Key); ok {
 		terms = slices.DeleteFunc(slices.Clone(terms), func(number uint32) bool {
-			v := s.part.Dictionary.Values[number]
-			return v != metadata.Unchecked && !slices.Contains(left, v)
+			return !slices.Contains(left, s.part.Dictionary.Values[number])
 		})
 	}
 	s.termsLeft[slot] = terms
@@ -227,8 +224,6 @@ func (s *sorter) orderedKey(slot uint32) (key metadata.SortKey, hasText bool) {
 			continue
 		}
 		switch v := &s.part.Dictionary.Values[number]; {
-		case *v == metadata.Unchecked:
-			return metadata.UnknownKey, false
 		case !v.Ordered():
 			hasText = true
 		case first == nil || (v.Compare(*first) > 0) == s.order.Descending:

@@ -14,12 +14,14 @@ import (
 
 // A row's words are those of its chunk and of its document's title, unless the title is withheld. When that changes,
 // or which of its metadata is withheld, the document gets new rows, as a new version does, and the old ones are erased.
+//
+// Only a gateway's verdict changes rows, and gateways pace those. A retraction, which nothing paces, costs what it retracts.
+// It leaves the title and the values in doubt, but they stay indexed: until the verdict, gateways take every shard for a
+// stale one, and tell it what to leave out (withheld.go). Nearly every doubt ends with nothing withheld, and so with no work.
 
 // untitledTerm is among the metadata of a slot whose rows were made without the title. So merges, restarts and copies
 // keep that fact with the rows. No filter can name it, since its key is not UTF-8.
 var untitledTerm = metadata.TermOf([]byte("\xffuntitled"), nil)
-
-func (u Update) untitled() bool { return keys.TitleWithheld(u.Doc, u.Version) }
 
 func isUntitled(c *catalog.Catalog, slot uint32) bool {
 	column := c.Dictionary.Find(untitledTerm.Field) // most catalogs have none
@@ -30,7 +32,7 @@ func isUntitled(c *catalog.Catalog, slot uint32) bool {
 var withheldField = metadata.FieldOf([]byte("\xffwithheld"))
 
 // leadingField is that of a third, whose value counts the retracted chunks before the first that is served. The terms of a
-// document's metadata are stored with that one, so the document gets new rows before it is erased.
+// document's metadata are stored with that one, so it is erased only after the document has got new rows.
 var leadingField = metadata.FieldOf([]byte("\xffleading"))
 
 // leadingChunks returns those chunks.
@@ -58,18 +60,30 @@ type omission struct {
 // withholds reports whether any of the title or the metadata is left out.
 func (o omission) withholds() bool { return o.title || o.values != metadata.Value{} }
 
-// Of the values that are only unchecked, short ones are indexed, and phrases as metadata.Unchecked. So no filter misses
-// their document. A gateway checks both in each document that it is about to return.
+// omission is that of new rows.
 func (u Update) omission() omission {
-	o := omission{title: u.untitled(), leading: uint64(len(u.leadingChunks()))}
-	if values := keys.WithheldValues(u.Doc, u.Version); values != (markset.Values{}) {
-		described := strconv.AppendBool([]byte(values.Exact), values.Phrases)
-		if values.All {
-			described = append(described, " unchecked"...)
-		}
-		o.values = metadata.ValueOf(described)
+	check := u.Version.TitleCheck
+	o := omission{title: check.GetRetracted() || check.GetDoubted(), leading: uint64(len(u.leadingChunks()))}
+	if values := u.withheldValues(); values != (markset.Values{}) {
+		o.values = metadata.ValueOf(strconv.AppendBool([]byte(values.Exact), values.Phrases))
 	}
 	return o
+}
+
+// withheldValues leaves out those that are only yet to be compared.
+func (u Update) withheldValues() markset.Values {
+	values := keys.WithheldValues(u.Doc, u.Version)
+	values.All = false
+	return values
+}
+
+// keeps reports whether rows of the update's content will do, if they were made with some omission.
+func (u Update) keeps(made omission) bool {
+	wanted := u.omission()
+	if keys.Unmarked(u.Version) { // the verdict is still to come
+		wanted.leading = min(wanted.leading, made.leading)
+	}
+	return made == wanted
 }
 
 func (seg *segment) omission(slot uint32) omission { return omissionOf(seg.Catalog, slot) }
@@ -107,22 +121,8 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 	if o.leading > 0 {
 		terms = append(terms, metadata.Term{Field: leadingField, Value: metadata.Value{Lo: o.leading, Spelling: 1}})
 	}
-	values := keys.WithheldValues(u.Doc, u.Version)
-	known := markset.Values{Exact: values.Exact, Phrases: values.Phrases}
-	if blob = blob.Without(content.Omission{Title: o.title, Values: known}, nil); !values.All {
-		return blob, blob.AppendTerms(terms), nil
-	}
-	indexed, short := map[metadata.Term]bool{}, blob.Without(content.Omission{Values: markset.Values{Phrases: true}}, nil)
-	for _, term := range short.AppendTerms(nil) {
-		indexed[term] = true
-	}
-	for _, term := range blob.AppendTerms(nil) {
-		if !indexed[term] {
-			term.Value = metadata.Unchecked
-		}
-		terms = append(terms, term)
-	}
-	return short, terms, nil
+	blob = blob.Without(content.Omission{Title: o.title, Values: u.withheldValues()}, nil)
+	return blob, blob.AppendTerms(terms), nil
 }
 
 // textOf reads the title and the text from which a row was made, and reports whether it could.

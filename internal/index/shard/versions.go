@@ -74,7 +74,7 @@ func (s *Shard) updateInPlace(updates []Update) (arrivals []ranked) {
 		}
 		d := s.doc(key)
 		seg := s.byNumber[d.segment]
-		if seg != nil && seg.ID(d.slot) == u.Version.Content && seg.omission(d.slot) == u.omission() {
+		if seg != nil && seg.ID(d.slot) == u.Version.Content && u.keeps(seg.omission(d.slot)) {
 			s.setRetractions(key, u.Version)
 			seg.slots[d.slot].expires.Store(u.expires())
 			seg.noteChange(d.slot)

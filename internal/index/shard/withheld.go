@@ -109,12 +109,25 @@ func (w wordSearch) scoreText(row uint32) (points keyword.Points, matches bool) 
 	return points, matches
 }
 
+// isWhollyWithheld reports whether a label is in doubt. After a storm of retractions thousands may be, so the rows that have a
+// word only in their label are ruled out unread.
+func isWhollyWithheld(told *wire.WithheldLabel) bool { return told.Title && told.AllValues }
+
 // withoutWithheld corrects the points that collect is given, and keeps back the rows that then have under the least. It first
 // collects those of some runs that the postings may lack (withheld_names.go).
-func (w wordSearch) withoutWithheld(runs []sets.Run, least keyword.Points, collect inverted.Collect) inverted.Collect {
+func (w wordSearch) withoutWithheld(x *inverted.Index, runs []sets.Run, least keyword.Points, collect inverted.Collect) inverted.Collect {
+	var terms []keyword.Term
+	for _, t := range w.scorer.Terms {
+		terms = append(terms, t.Term)
+	}
+	inText := x.AnyInText(terms...)
 	offer := func(row uint32, points keyword.Points) {
 		matches := true
-		if w.toldWithheld(row) != nil {
+		switch told := w.toldWithheld(row); {
+		case told == nil:
+		case isWhollyWithheld(told) && w.scorer.Condition == nil && !inText(row):
+			matches = false
+		default:
 			points, matches = w.scoreText(row)
 		}
 		if matches && points >= least {
@@ -134,13 +147,15 @@ func (w wordSearch) withoutWithheld(runs []sets.Run, least keyword.Points, colle
 }
 
 // dropDrawnByWithheld takes the rows that have a term only in a withheld title or value out of q.drawn.
-func (q *searcher) dropDrawnByWithheld(term keyword.Term) {
+func (q *searcher) dropDrawnByWithheld(x *inverted.Index, term keyword.Term) {
 	if q.withheld == nil || term == keyword.AnyChunk {
 		return
 	}
+	inText := x.AnyInText(term)
 	q.drawn = slices.DeleteFunc(q.drawn, func(d inverted.Drawn) bool {
-		has := q.toldWithheld(d.Row()) == nil
-		if !has {
+		told := q.toldWithheld(d.Row())
+		has := told == nil
+		if !has && (!isWhollyWithheld(told) || inText(d.Row())) {
 			q.readRow(d.Row(), func(r *keyword.Reader) { has = r.Has(term) })
 		}
 		return !has

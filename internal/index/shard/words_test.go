@@ -60,7 +60,7 @@ func (w *twin) checkWords(q *query) {
 	visible, engine := w.visible(&unlimited), w.engineFor(req.Vector)
 	for _, h := range visible {
 		title, text, _ := w.source.Text(h.Key, h.Chunk)
-		if v := w.versions[h.Key.Doc]; len(v.RetractedChunks) > int(v.TitleCheck.GetRetractedChunks()) {
+		if w.versions[h.Key.Doc].TitleCheck.GetRetracted() {
 			title = ""
 		}
 		r.Read(title, text)

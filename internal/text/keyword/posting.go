@@ -59,6 +59,9 @@ func (p Posting) IsOnlyInPart() bool { return p == onlyInPart }
 // InLabel reports whether the title or the metadata has the term.
 func (p Posting) InLabel() bool { return p&inTitle != 0 && p != onlyInPart }
 
+// InText reports whether the chunk's own text may have the term.
+func (p Posting) InText() bool { return p&^inTitle != 0 }
+
 // WithLabel returns the posting of a chunk whose metadata has the term too.
 func (p Posting) WithLabel() Posting {
 	if p == onlyInPart {

@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	everything = Interval{Unchecked.spelt(firstSpelling + 1), Value{math.MaxUint64, math.MaxUint64, lastSpelling}}
+	everything = Interval{Value{Spelling: firstSpelling + 1}, Value{math.MaxUint64, math.MaxUint64, lastSpelling}}
 	allDates   = Interval{Value{Hi: kindDate}, Value{kindDate | payload, math.MaxUint64, lastSpelling}}
 	allNumbers = Interval{Value{Hi: kindNegative}, everything.Last}
 )

@@ -54,10 +54,6 @@ const (
 
 const firstSpelling, lastSpelling = 0, math.MaxUint64
 
-// Unchecked is indexed in place of a value that may repeat retracted text. No text has it, it sorts first, and no clause
-// names it. A shard lets it pass every clause, negated or not, and the gateway decides once it has checked the value.
-var Unchecked = Value{Spelling: firstSpelling}
-
 // ValueOf returns the value of a text.
 func ValueOf(text []byte) Value {
 	sum := sha256.Sum256(text)

@@ -176,7 +176,7 @@ func (r sampleRechecker) Warm(n int, doc func(i int) string) { r.snap.Warm(n, do
 
 func (r sampleRechecker) Recheck(c *fanout.Candidate) {
 	if passage, ok := r.snap.Admit(c.Key, c.Chunk, nil); ok {
-		r.keywords.dropIfTitleIsStale(c, &passage)
+		r.keywords.dropIfTitleIsStale(r.snap, c, &passage)
 	} else if r.snap.AllowsSome(c.Key) {
 		c.DropChunk()
 	} else {

@@ -128,7 +128,11 @@ func (n fakeShard) howMany(req *wire.ShardSearchRequest, entries int) int {
 
 func (f file) read(r *keyword.Reader, chunk uint32, told wire.WithheldLabels) {
 	withheld := markset.Values{Exact: string(fingerprint.Union(f.withheld, told[f.blob.Key().ID].GetExactValues()))}
-	r.Read("", f.blob.Document().Chunks[chunk].Text)
+	title := f.blob.Title()
+	if told[f.blob.Key().ID].GetTitle() {
+		title = ""
+	}
+	r.Read(title, f.blob.Document().Chunks[chunk].Text)
 	r.WithValues(r.ReadValues(withheld.OutOf(f.blob.Metadata()), nil))
 }
 

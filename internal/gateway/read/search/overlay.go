@@ -41,12 +41,12 @@ type difference struct {
 
 // over returns the difference among the wanted documents that the user may see. It follows the recheck of what was found.
 func (o *overlay) over(found *fanout.Search, snap *gate.Snapshot, isWanted func(*gate.Snapshot, string) bool) (d difference) {
-	d.awaited = snap.RelabelledUntil(found.OldestVersions(), found.VersionsOf, func(doc string, revision uint64, isPatch bool) (mustWait bool) {
+	d.awaited = snap.RelabelledUntil(found.OldestVersions(), found.VersionsOf, func(doc string, revision uint64) (mustWait bool) {
 		if !isWanted(snap, doc) {
 			return false
 		}
 		partition := keys.Partition(doc)
-		if !isPatch || o.overtaken[doc] || found.VersionsOf(partition) < o.began || found.MayLack(partition, revision) {
+		if o.overtaken[doc] || found.VersionsOf(partition) < o.began || found.MayLack(partition, revision) {
 			return true
 		}
 		d.patched = append(d.patched, doc)

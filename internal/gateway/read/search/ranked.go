@@ -95,7 +95,7 @@ func (s *rankedSearch) admit(v *verdict, c *fanout.Candidate, quota quota) (_ ga
 		v.dropped = true
 		s.drop(snap, c)
 	default:
-		return passage, !s.keywords.dropIfTitleIsStale(c, &passage)
+		return passage, !s.keywords.dropIfTitleIsStale(snap, c, &passage)
 	}
 	return passage, false
 }
@@ -154,7 +154,9 @@ func (s *rankedSearch) fetchBesideFence(ctx context.Context, v *verdict) error {
 }
 
 func (s *rankedSearch) open(ctx context.Context, v *verdict) (plan.Faults, error) {
-	s.compareUnchecked(ctx, v)
+	if waited, err := s.compareUnchecked(ctx, v); waited {
+		return plan.Changed, err
+	}
 	f, err := s.openWinners(ctx, v)
 	if err != nil && s.dropFiltered(ctx, v, func(i int) { v.winners[i].DropDocument() }) {
 		return plan.Changed, nil

@@ -65,6 +65,8 @@ type script struct {
 
 	// delay is how long each call takes, in nanoseconds.
 	delay atomic.Int64
+	// compared counts the comparisons of values, and stoodAside the searches that have given up their place.
+	compared, stoodAside atomic.Int64
 
 	mu sync.Mutex
 	// states is by revision. mirrored and indexed are the revisions of the mirror and of the shards.
@@ -139,6 +141,7 @@ func newScript(t testing.TB) (s *script, stop func()) {
 	require.NoError(t, err)
 	tokens := token.NewCodec(secret)
 	compareValues := func(ctx context.Context, doc string, _ uint64) (fingerprint.Marks, error) {
+		s.compared.Add(1)
 		if doc == s.slowToCompare {
 			<-ctx.Done()
 		}
@@ -230,6 +233,7 @@ func (s *script) Layout(context.Context) (*fanout.Layout, error) { return s.layo
 func (*script) Admit(context.Context, string, int) (fanout.Caller, error) {
 	return fanout.Caller{}, nil
 }
+func (s *script) StandAside(context.Context)                     { s.stoodAside.Add(1) }
 func (*script) MinSimilarity() float32                           { return 0 }
 func (*script) Synonyms() []byte                                 { return nil }
 func (*script) Charge(context.Context, int) error                { return nil }

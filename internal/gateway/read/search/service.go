@@ -28,6 +28,8 @@ type Host interface {
 	MinSimilarity() float32
 	// Admit returns once a user's search that reads so many chunks may work, and describes it to the index.
 	Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error)
+	// StandAside gives up the search's place, until it is admitted again.
+	StandAside(ctx context.Context)
 	// Charge counts bytes of content on their way out, and may refuse to hold them.
 	Charge(ctx context.Context, bytes int) error
 }

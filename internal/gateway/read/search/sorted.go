@@ -130,7 +130,9 @@ func (s *sortedSearch) open(ctx context.Context, v *verdict) (plan.Faults, error
 		return 0, refusal.Invalid("the matching documents have over %d different texts for %q, which is too many to sort: "+
 			"narrow the search, or sort by a number or a date", metadata.MaxSortedTexts, s.order.Key)
 	}
-	s.compareUnchecked(ctx, v)
+	if waited, err := s.compareUnchecked(ctx, v); waited {
+		return plan.Changed, err
+	}
 	current, err := s.openListed(ctx, s.found, v)
 	if err != nil && (s.dropFiltered(ctx, v, func(i int) { s.winners[i].Drop() }) || s.spare > 0) {
 		s.spare = 0

@@ -178,7 +178,7 @@ func (r surveyRechecker) Recheck(c *fanout.Candidate) {
 	passage, ok := r.Admit(c.Key, c.Chunk, nil)
 	switch {
 	case ok:
-		c.DropLabel(passage.WithheldSince(c.Reflects()))
+		c.DropLabel(r.Snapshot, &passage)
 	case r.AllowsSome(c.Key):
 		c.DropChunk()
 	default:

@@ -9,20 +9,19 @@ import (
 	"larkmoor.example/picket/internal/fanout"
 )
 
-// A shard indexes a document again when its title is withheld or cleared. Until it has, its matches, scores and
-// samples of that document are wrong. So a search by words drops those.
+// A shard indexes a document again once its title is found to repeat retracted text. Until it has, and so while that is in
+// doubt, its matches, scores and samples of that document are wrong. So a search by words drops those.
 //
 // If the title or a value is withheld, it asks again, and tells the shard so. To wait would show that the query matched it.
 //
-// Every retraction of a chunk has an innocent title cleared, but a shard that has missed both steps still has it right.
-// So a search waits for a cleared title only if a shard is between the two (overlay.go), or a winner's score proves to be wrong.
+// A shard of protocol 8 also leaves out a title that is in doubt. A search waits for one only if a winner's score proves to be wrong.
 
 // titleTimeout bounds that wait. After it, the answer is partial.
 const titleTimeout = 2 * time.Second
 
 // dropIfTitleIsStale drops a candidate whose shard had not heard that its title, or a value, is withheld.
-func (k *keywords) dropIfTitleIsStale(c *fanout.Candidate, passage *gate.Passage) bool {
-	return k != nil && c.DropLabel(passage.WithheldSince(c.Reflects()))
+func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, passage *gate.Passage) bool {
+	return k != nil && c.DropLabel(snap, passage)
 }
 
 // titleIsStale reports whether a candidate's shard had not heard of the last change to its title.

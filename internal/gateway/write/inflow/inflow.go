@@ -30,6 +30,8 @@ type Flow struct {
 	// Costly sets apart the puts that are compared with retracted text, and Single those of one document, for which a
 	// person may be waiting.
 	Costly, Single bool
+	// Relabels sets apart what has stored documents indexed again. Searches may wait for those, so beyond the lead only one is under way.
+	Relabels bool
 }
 
 // A Regulator is safe for concurrent use.
@@ -49,6 +51,7 @@ type flow struct {
 	// rate is how many bytes a second it has lately got through.
 	rate           float64
 	puts, underWay int
+	least          int
 	queue          []*Put
 	waiting        int
 	// queuedSince is when the queue was last empty, and active when a put last came or left.
@@ -108,7 +111,10 @@ func (r *Regulator) Enter(now time.Time, name Flow, size int) *Put {
 	defer r.mu.Unlock()
 	f := r.flows[name]
 	if f == nil {
-		f = &flow{}
+		f = &flow{least: leastPuts}
+		if name.Relabels {
+			f.least = 1
+		}
 		r.flows[name] = f
 	}
 	if r.refuses(now, f, size) {
@@ -125,7 +131,7 @@ func (r *Regulator) Enter(now time.Time, name Flow, size int) *Put {
 }
 
 func (r *Regulator) admit(now time.Time, f *flow) {
-	for len(f.queue) > 0 && (f.puts < leastPuts || f.underWay+f.queue[0].size <= f.bytesIn(r.lead)) {
+	for len(f.queue) > 0 && (f.puts < f.least || f.underWay+f.queue[0].size <= f.bytesIn(r.lead)) {
 		p := f.queue[0]
 		r.dequeue(f, 0)
 		f.puts, f.underWay = f.puts+1, f.underWay+p.size

@@ -1,6 +1,7 @@
 package loading_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -212,4 +213,22 @@ func TestASentenceBetweenStopsAfterShortWordsIsNoDoubt(t *testing.T) {
 	outcome := f.load(document("page", theft, "The broker has come back to us."+secret+"Nothing more is known."))
 	require.Equal(t, []uint32{1}, outcome.HeldChunks)
 	require.Empty(t, outcome.DoubtedChunks)
+}
+
+// A gateway paces the verdicts that give a shard work, and no others.
+func TestAVerdictSaysWhetherItsDocumentIsIndexedAgain(t *testing.T) {
+	f := newFeed(t)
+	ids := []string{"innocent", "titled", "headless", "whole"}
+	for _, id := range ids {
+		d := document(id, flood, fire, theft)
+		if d.Title = "Motor wording"; id == "titled" {
+			d.Title = fire
+		}
+		f.send(loadOf("", d))
+	}
+	f.IndexDown = true
+	require.NoError(t, errors.Join(f.Retract("innocent", 1), f.Retract("titled", 1), f.Retract("headless", 0), f.Retract("whole")))
+	f.IndexDown = false
+	_, reindexed := f.Judge(t.Context(), ids, nil)
+	require.ElementsMatch(t, []string{"titled", "headless"}, reindexed)
 }

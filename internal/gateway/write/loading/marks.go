@@ -30,12 +30,18 @@ var ErrErased = errors.New("no index node has the content")
 
 // MarkRetracted returns notes with the marks of the text that the retractions are about to withdraw. Without
 // retractions, the notes pay the documents' debts. It leaves out what it can't read before ctx ends.
-func (s Service) MarkRetracted(
+func (s Service) MarkRetracted(ctx context.Context, ids []string, retractions []*picketv1.Retraction) []*wire.VersionCommand_Note {
+	notes, _ := s.Judge(ctx, ids, retractions)
+	return notes
+}
+
+// Judge is MarkRetracted, and also names the documents that the notes may have a shard index again.
+func (s Service) Judge(
 	ctx context.Context, ids []string, retractions []*picketv1.Retraction,
-) (notes []*wire.VersionCommand_Note) {
+) (notes []*wire.VersionCommand_Note, reindexed []string) {
 	stored, err := s.readDocuments(ctx, ids)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	for _, r := range retractions {
 		v := stored.of[r.GetDocumentId()]
@@ -75,6 +81,9 @@ func (s Service) MarkRetracted(
 			for _, note := range found {
 				notes, size = append(notes, note), size+note.SizeVT()
 			}
+			if changesRows(v, found) {
+				reindexed = append(reindexed, id)
+			}
 			if size > notesBudget {
 				enough()
 			}
@@ -82,7 +91,16 @@ func (s Service) MarkRetracted(
 		})
 	}
 	_ = group.Wait() // what is left out stays a debt, and is tried again
-	return notes
+	return notes, reindexed
+}
+
+// changesRows reports whether notes may withhold more of a served version's label, or end the wait of the chunk that is indexed with that.
+func changesRows(v *wire.Version, notes []*wire.VersionCommand_Note) bool {
+	lacksFirst := len(v.RetractedChunks) > 0 && v.RetractedChunks[0] == 0
+	return !v.Retracted && slices.ContainsFunc(notes, func(note *wire.VersionCommand_Note) bool {
+		check := note.Learned.GetTitleCheck()
+		return lacksFirst || check.GetRetracted() || check.GetDoubted() || len(note.Learned.GetWithheldValues()) > 0
+	})
 }
 
 // isNeverChecked says whose marks are needed. A title that has been checked need only be compared with what is retracted now.
