@@ -39,5 +39,5 @@ The last mattered most: each round took longer than the next batch of verdicts, 
 | the heading and title of 10,000: the same | | none; 0.9 s |
 | 3,000 long documents patched: another key's new documents | tens of seconds late | 3 s |
 
-**What it costs.** A gateway gives about 1,400 verdicts a second on documents of 7 KB, and 800 if each makes rows. Until then a search by values, by somebody who sees over 256 of them, waits 3 s and is `partial`.
-It used to compare them all itself, which starved the marking and everybody else.
+**What it costs.** A gateway gives about 1,400 verdicts a second on documents of 7 KB, and 800 if each makes rows. Until then a search by values, by somebody who sees over 256 of them, waits for that.
+It used to compare them all itself, which starved the marking and everybody else. I first let it wait only 3 s, and an old test of 40,000 withheld values showed that this made answers `partial` which had been whole.

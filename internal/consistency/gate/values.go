@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,8 +117,13 @@ func (s *Snapshot) Unchecked(since uint64, most int, isWanted func(doc string) b
 	return docs
 }
 
-// HasUnchecked is [mirror.Snapshot.HasDoubts].
-func (s *Snapshot) HasUnchecked(since uint64) bool { return s.state.HasDoubts(since) }
+// StillUnchecked keeps those of some earlier snapshot's that are so at this one, and have not changed.
+func (s *Snapshot) StillUnchecked(docs []Unchecked) []Unchecked {
+	return slices.DeleteFunc(docs, func(d Unchecked) bool {
+		latest, ok := s.state.Latest(d.id)
+		return !ok || !latest.WithheldValues.All || latest.ValuesChanged != d.version.ValuesChanged
+	})
+}
 
 // CompareAll compares some documents' values, and reports whether it could. It gives up once one has failed. Each outcome
 // stands for the rest of the read, so CheckValues neither waits nor fails because a shard has proposed one of them.

@@ -18,11 +18,12 @@ func (m *Mirror) Unmarked() (docs []string) {
 	return docs
 }
 
-// inDoubt yields the documents whose values have been waiting to be compared since a revision of the version store, or longer.
-func (s *state) inDoubt(since uint64) iter.Seq[string] {
+// InDoubt yields the documents whose values have been waiting to be compared since a revision of the version store, or longer.
+// The user may not see them all.
+func (s *Snapshot) InDoubt(since uint64) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for i := range s.retractions {
-			r := &s.retractions[i]
+		for i := range s.state.retractions {
+			r := &s.state.retractions[i]
 			for doc := range r.Unmarked {
 				if title := r.Titles[doc]; title.WithheldValues.All && title.ValuesChanged <= since && !yield(doc) {
 					return
@@ -30,17 +31,6 @@ func (s *state) inDoubt(since uint64) iter.Seq[string] {
 			}
 		}
 	}
-}
-
-// InDoubt yields those. The user may not see them all.
-func (s *Snapshot) InDoubt(since uint64) iter.Seq[string] { return s.state.inDoubt(since) }
-
-// HasDoubts reports whether there are any.
-func (s *Snapshot) HasDoubts(since uint64) bool {
-	for range s.state.inDoubt(since) {
-		return true
-	}
-	return false
 }
 
 // CountChunks returns how many the latest versions of some documents have. It is a hint, from no snapshot.

@@ -127,4 +127,3 @@ func (svc *Service) reportMarking(status *wire.NodeStatus) {
 		status.Faults = append(status.Faults, "it is reading the history for retractions that release 0.1.1 forgot: import nothing until it has")
 	}
 }
-

@@ -70,7 +70,7 @@ func TestAnUncheckedValueConfirmsNoGuess(t *testing.T) {
 func TestASearchLeavesManyUncheckedValuesToTheMarking(t *testing.T) {
 	runScript(t, func(s *script) {
 		var many []string
-		for i := range 2 * mostCompared {
+		for i := range 3 * mostCompared {
 			many = append(many, "d"+strconv.Itoa(i))
 			s.put(many[i], "a", i, 0.9, 0.1)
 			s.retract(many[i], 1)
@@ -83,6 +83,12 @@ func TestASearchLeavesManyUncheckedValuesToTheMarking(t *testing.T) {
 		require.LessOrEqual(t, s.compared.Load(), int64(1), "only a winner is compared")
 		require.EqualValues(t, 2, s.stoodAside.Load())
 		want(s, &request{Filter: seven, Within: &picketv1.Within{Folders: []string{"b"}}}, "y/0")
+
+		s.setDownShard(0)
+		require.Contains(t, s.find(&request{Filter: seven}), "partial")
+		require.EqualValues(t, 2, s.stoodAside.Load(), "an answer that lacks a shard waits for nothing")
+		s.setDownShard(-1)
+		time.Sleep(time.Second)
 
 		time.AfterFunc(time.Second, func() {
 			for _, doc := range many {

@@ -7,6 +7,7 @@ package search
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -52,6 +53,8 @@ type Service struct {
 	Config
 	metrics  metrics
 	thesauri thesauri
+	// awaitingMarking counts the searches in awaitMarking.
+	awaitingMarking atomic.Int32
 }
 
 // New returns a Service, and registers its metrics.
