@@ -5,13 +5,15 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // mostPurges bounds what a node remembers. One that it has forgotten only takes longer to confirm.
-const mostPurges = 1024
+const mostPurges = 1 << 18
 
 // purges follows the purges that gateways ask about. It erases nothing itself: it only has the sweeps come sooner.
 type purges struct {
@@ -34,7 +36,7 @@ type purgeWait struct {
 
 type purge struct {
 	replica   *replica
-	documents string
+	documents xxh3.Uint128
 	revision  uint64
 }
 
@@ -57,7 +59,7 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 			resp.Content = resp.Content || hashes[held.Slot.Doc]
 		}
 	})
-	n.purges.answer(purge{v.replica, strings.Join(req.Documents, "\x00"), req.Revision}, n.exchange.Load().Downloads(), puts, resp)
+	n.purges.answer(purge{v.replica, xxh3.HashString128(strings.Join(req.Documents, "\x00")), req.Revision}, n.exchange.Load().Downloads(), puts, resp)
 	if n.erasureDebt(v.stats()) != "" {
 		resp.Erased = false
 	}
@@ -72,11 +74,17 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 func (p *purges) answer(asked purge, downloads int64, puts putCounts, resp *wire.RemainsResponse) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.waiting == nil || len(p.waiting) > mostPurges {
+	if p.waiting == nil {
 		p.waiting = map[purge]*purgeWait{}
 	}
 	r, wait := asked.replica, p.waiting[asked]
 	if wait == nil {
+		for other := range p.waiting { // one at random, since a caller who asks for each in turn would always miss the oldest
+			if len(p.waiting) < mostPurges {
+				break
+			}
+			delete(p.waiting, other)
+		}
 		wait = &purgeWait{put: puts.begun}
 		p.waiting[asked] = wait
 	}

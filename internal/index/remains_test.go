@@ -30,3 +30,21 @@ func TestACopiedSegmentReopensAPurge(t *testing.T) {
 	require.False(t, isErased(1), "the peer may not have erased the rows yet")
 	awaitErased(1)
 }
+
+func TestThousandsOfPurgesThatAreAskedAboutInTurnAreConfirmed(t *testing.T) {
+	r := &replica{shard: shard.Open(t.TempDir(), embed.Space{Dimensions: 8}, nil, slog.New(slog.DiscardHandler))}
+	defer r.shard.Close()
+	r.shard.Settle()
+	r.unnamed.cleared.Store(1)
+	var asked purges
+	require.Eventually(t, func() bool {
+		areErased := true
+		for revision := range uint64(5000) {
+			resp := &wire.RemainsResponse{}
+			asked.answer(purge{replica: r, revision: revision}, 0, putCounts{}, resp)
+			areErased = areErased && resp.Erased
+		}
+		r.shard.Erase()
+		return areErased
+	}, time.Minute, 10*time.Millisecond)
+}

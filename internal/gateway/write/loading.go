@@ -21,7 +21,8 @@ import (
 func (svc *Service) Loading() loading.Service { return svc.loadingWith(loadBackend{svc}) }
 
 func (svc *Service) loadingWith(backend loading.Backend) loading.Service {
-	return loading.Service{Backend: backend, Space: svc.Space.String(), ReadsFirst: svc.readsFirst, LacksContent: svc.lacksContent}
+	return loading.Service{Backend: backend, Space: svc.Space.String(), ReadsFirst: svc.readsFirst, LacksContent: svc.lacksContent,
+		Now: svc.Stores[token.Versions].Clock}
 }
 
 func (svc *Service) lacksContent(ctx context.Context) bool {

@@ -23,7 +23,7 @@ const (
 
 // restrictsDocuments reports whether a command of the version store may take text out of service. It takes nil too.
 func restrictsDocuments(cmd *wire.VersionCommand) bool {
-	return len(cmd.GetRetracts())+len(cmd.GetWithdrawals()) > 0 || cmd.GetExpire() != nil || cmd.GetRetention().GetPurge() != nil
+	return len(cmd.GetRetracts())+len(cmd.GetWithdrawals())+len(cmd.GetRows()) > 0 || cmd.GetExpire() != nil || cmd.GetRetention().GetPurge() != nil
 }
 
 // mayOpenDocuments counts any expiry that is still to come, since it may be later than the last.

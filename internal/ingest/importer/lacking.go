@@ -243,6 +243,22 @@ func (l *loader) loadFeeds(ctx context.Context) error {
 	return err
 }
 
+// addLatecomers adds the ids that the export lacks, and that have joined the roster since it was read. An older batch may
+// have put them before the store had the export's date.
+func (l *loader) addLatecomers(ctx context.Context, found *lacking, to map[string]textless) (err error) {
+	now := &lacking{rows: map[string]textless{}}
+	now.roster, err = l.readRoster(ctx)
+	now.compare(l.feedIDs())
+	for id, row := range now.rows {
+		_, isDropped := found.rows[id]
+		_, isMoved := found.movedRows[id]
+		if _, isDeleted := l.input.deleted.byID[id]; !isDropped && !isMoved && !isDeleted {
+			to[id] = row
+		}
+	}
+	return err
+}
+
 // settleExport ends a sync that has loaded its lines. It adds to the outcomes.
 func (l *loader) settleExport(ctx context.Context, found *lacking, dropped outcomes) error {
 	rows := maps.Clone(found.movedRows) // one whose move was a repeat has not ended
@@ -258,6 +274,9 @@ func (l *loader) settleExport(ctx context.Context, found *lacking, dropped outco
 		if err := l.noteExport(ctx); err != nil {
 			return err
 		}
+	}
+	if err := l.addLatecomers(ctx, found, rows); err != nil {
+		return err
 	}
 	late, err := l.drop(ctx, rows, false)
 	if err != nil || l.laterExportAt != 0 {

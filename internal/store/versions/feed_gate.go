@@ -21,6 +21,10 @@ func (w *writer) beginFeed(cmd *wire.VersionCommand) {
 	if at := w.gate.ExportedAtAfter(); at > w.gate.ExportedAt {
 		w.set(key, keys.ExportedAtValue(at))
 	}
+	if cmd.Feed.ExportAt != 0 && len(cmd.Puts) == 0 { // it confirms at once that every id which it lacks has no text
+		w.tx.Closes(key)
+		w.confirmed = true
+	}
 	for _, row := range cmd.Rows {
 		switch outcome := w.gate.Judge(w.load(row.Id), row); {
 		case outcome == feedgate.Outdated:
@@ -28,7 +32,10 @@ func (w *writer) beginFeed(cmd *wire.VersionCommand) {
 			w.ensureRecord(row.Id)
 			cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{Id: row.Id})
 		default:
-			cmd.Withdrawals = append(cmd.Withdrawals, w.dropRow(row, outcome)...)
+			due := w.dropRow(row, outcome)
+			if cmd.Withdrawals = append(cmd.Withdrawals, due...); len(due) == 0 && outcome != feedgate.Anothers {
+				w.confirm(row.Id)
+			}
 		}
 	}
 }
@@ -61,6 +68,21 @@ func (w *writer) dropRow(row *wire.FeedRow, outcome feedgate.Outcome) []*wire.Ve
 		return nil
 	}
 	return []*wire.VersionCommand_Withdraw{file}
+}
+
+// guardLacked refuses a put that would serve an id which some source lacks, if its sender has not seen that source's last export.
+func (w *writer) guardLacked(p *wire.VersionCommand_Put, latest *wire.Version) {
+	if w.tx.Protocol() < wire.MendsProtocol || latest.Number > 0 && !latest.Withdrawn || !w.anyConfirmedSince(w.tx.Basis()) {
+		return
+	}
+	for _, word := range latest.Feeds {
+		if feedgate.HasNoText(word) {
+			w.tx.Opens(keys.Under(keys.ExportedAtPrefix, word.Source), p.Id)
+		}
+	}
+	if w.gate != nil && w.gate.Undated && w.gate.Source != keys.DefaultSource { // the gate itself judges a dated line
+		w.tx.Opens(keys.Under(keys.ExportedAtPrefix, w.gate.Source), p.Id)
+	}
 }
 
 // hasNoDocument reports whether a put's conditions are those of a first version. A feed's word makes no document.

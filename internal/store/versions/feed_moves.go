@@ -82,6 +82,7 @@ func (m *mover) record(move *wire.VersionCommand_FeedMove) {
 	standing := feedmoves.StandingOf(d.left)
 	switch stored := findMove(record, move.At); {
 	case stored == nil:
+		m.guardMove(move.From, d.left)
 		d.endsAt, d.passes = standing.EndOf(move.At), !move.Dates
 		record.Moves = append(record.Moves, &wire.DeclaredMoves_Move{At: move.At, EndsAt: d.endsAt, Last: d.left.Number, Pending: true})
 		record.From, record.Whole = &wire.Version{Number: d.left.Number, Digest: d.left.Digest}, false

@@ -16,6 +16,7 @@ import (
 // last put or retraction. Any put could bring back text that either of them closed.
 func (w *writer) guardPut(p *wire.VersionCommand_Put, latest *wire.Version) {
 	w.guardRoot(p, latest)
+	w.guardLacked(p, latest)
 	if latest.Number == 0 {
 		w.guardFirst(p)
 		return
@@ -59,6 +60,14 @@ func (w *writer) guardRoot(p *wire.VersionCommand_Put, latest *wire.Version) {
 	replacesFile := latest.Origin == wire.Version_ORIGIN_FILE && !latest.Retracted && w.tx.Protocol() >= 5
 	if p.WholeRecord && p.Version.Origin == wire.Version_ORIGIN_FILE && !w.protocol3 || replacesFile {
 		w.tx.Opens(keys.Roots.Key(root), root)
+	}
+}
+
+// guardMove refuses a new move whose sender has not seen its old id's latest text, which the move would put out of service.
+func (w *writer) guardMove(from string, left *wire.Version) {
+	if w.tx.Protocol() >= wire.MendsProtocol && left.Number > 0 {
+		w.tx.OpensAfter(ButForMoves(left, left.Written), from)
+		w.guardConfirmed(from)
 	}
 }
 

@@ -29,6 +29,9 @@ func (s Service) readGate(ctx context.Context, source string, date *picketv1.Fee
 		return nil, nil
 	}
 	now := time.Now().UnixMicro()
+	if s.Now != nil { // a date stays with its document, so this gateway's clock may not set it
+		now = cmp.Or(s.Now(), now)
+	}
 	gate := &feedgate.Gate{FeedLoad: &wire.FeedLoad{Source: cmp.Or(source, keys.DefaultSource), Stale: stored.stale}}
 	if date == nil {
 		gate.At, gate.Undated = now, true

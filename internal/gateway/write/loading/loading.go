@@ -60,6 +60,8 @@ type Service struct {
 	Backend Backend
 	// Space names the cluster's embedding.
 	Space string
+	// Now returns a time that most of the store's clocks have reached, in microseconds. If it is nil, the machine's clock counts.
+	Now func() int64
 	// Protocol is the cluster's. A command must set it, since only a node's process learns it unasked.
 	Protocol uint32
 	// ReadsFirst, if set, picks the documents for which even a plain put is planned from the store's record.
