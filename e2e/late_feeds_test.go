@@ -116,3 +116,15 @@ func TestAnOlderBatchBesideAnExportKeepsNoRowThatTheExportLacks(t *testing.T) {
 	assert.Nil(t, s.get("ana", "erased"))
 	assert.NotNil(t, s.get("ana", "newer"))
 }
+
+func TestAnExportWithdrawsAnImportedRowThatAnApplicationLoadedFirst(t *testing.T) {
+	c, s := start(t, oneOfEach)
+	s.permit("doc:erased viewer user:ana")
+	mustRun(t, "sync", "--dir", c.Dir, "--source", "claims", claimsOfDay(t, 1, "a", "b"))
+	_, err := s.PutDocuments(s.ctx(), &pb.PutDocumentsRequest{Documents: []*pb.Document{doc("erased", "A flood in erased")}, Load: &pb.Load{Source: "claims"}})
+	require.NoError(t, err)
+	mustRun(t, "import", "--dir", c.Dir, "--source", "claims", claimsOfDay(t, 0, "erased"))
+	require.NotNil(t, s.get("ana", "erased"))
+	mustRun(t, "sync", "--dir", c.Dir, "--source", "claims", claimsOfDay(t, 0, "a", "b", "c"))
+	require.Nil(t, s.get("ana", "erased"))
+}

@@ -614,7 +614,7 @@ type StoredDocument struct {
 	Stays bool `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
 	// The id has never had a document, and has a record only because a move has named it.
 	Placeholder bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
-	// The sources whose feeds have this version.
+	// The sources whose imports or syncs have loaded the id, and which have this version.
 	Feeds []string `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	// With with_marks: the fingerprints by which its retracted text is known. With unread some are missing: ask again.
 	Marks         []byte `protobuf:"bytes,170,opt,name=marks,proto3" json:"marks,omitempty"`

@@ -164,10 +164,10 @@ func (g *Gate) isAnothers(v *wire.Version) bool {
 
 func has(word *wire.FeedWord) bool { return word != nil && word.State == wire.FeedWord_STATE_HAS }
 
-// Holders returns the sources that have a record's version.
+// Holders returns the sources that have a record's version, and its id on their rosters.
 func Holders(v *wire.Version) (sources []string) {
 	for _, word := range v.GetFeeds() {
-		if has(word) {
+		if has(word) && word.Enrolled {
 			sources = append(sources, word.Source)
 		}
 	}

@@ -36,7 +36,8 @@ func (g *Gate) WordsAfterPut(v *wire.Version, isSameText bool) []*wire.FeedWord 
 func (g *Gate) WordsAfterRepeat(v *wire.Version) []*wire.FeedWord {
 	own := g.wordIn(v)
 	isLate := !g.Undated && (g.isBefore(own) || g.repeatsOverwritten(own))
-	if has(own) && (g.Undated || g.ExportAt != 0 || g.At <= own.At) || own != nil && !has(own) && isLate {
+	isNews := g.isImport() && !own.GetEnrolled()
+	if has(own) && !isNews && (g.Undated || g.ExportAt != 0 || g.At <= own.At) || own != nil && !has(own) && isLate {
 		return nil
 	}
 	words, _ := g.with(v, wire.FeedWord_STATE_HAS)
@@ -100,6 +101,7 @@ func (g *Gate) with(v *wire.Version, state wire.FeedWord_State) (words []*wire.F
 	own = &wire.FeedWord{
 		Source: g.Source, State: state, At: max(at, was.GetAt()), Rows: was.GetRows(), Batches: was.GetBatches(), Tentative: g.RepeatsAt != 0,
 	}
+	own.Enrolled = has(own) && (g.isImport() || has(was) && was.Enrolled)
 	if has(own) && g.ExportAt == 0 && g.Rows != 0 && !slices.Contains(own.Batches, g.Rows) {
 		own.Batches = append(slices.Clone(own.Batches[max(0, len(own.Batches)+1-mostBatches):]), g.Rows)
 	}
@@ -114,6 +116,9 @@ func (g *Gate) with(v *wire.Version, state wire.FeedWord_State) (words []*wire.F
 	}
 	return append(words[max(0, len(words)+1-mostWords):], own), own
 }
+
+// isImport reports whether the load is an importer's, since only that hashes its rows.
+func (g *Gate) isImport() bool { return g.Rows != 0 }
 
 // HasOnlyWords reports whether an id has a record, though no document, for what feeds have said of it.
 func HasOnlyWords(v *wire.Version) bool { return v.GetPlaceholder() && len(v.Feeds) > 0 }

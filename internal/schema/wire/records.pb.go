@@ -847,7 +847,9 @@ type FeedWord struct {
 	// The hashes of the rows of the last few batches that gave the id text.
 	Batches []uint64 `protobuf:"fixed64,6,rep,packed,name=batches,proto3" json:"batches,omitempty"`
 	// Somebody else has since replaced or withdrawn the version.
-	Overwritten   bool `protobuf:"varint,7,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	Overwritten bool `protobuf:"varint,7,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	// An importer has loaded the id since the source last lacked it, and so it is on the source's roster.
+	Enrolled      bool `protobuf:"varint,8,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +929,13 @@ func (x *FeedWord) GetBatches() []uint64 {
 func (x *FeedWord) GetOverwritten() bool {
 	if x != nil {
 		return x.Overwritten
+	}
+	return false
+}
+
+func (x *FeedWord) GetEnrolled() bool {
+	if x != nil {
+		return x.Enrolled
 	}
 	return false
 }
@@ -4872,7 +4881,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_versionJ\x04\b\x1f\x10 \"\xa3\x02\n" +
+	"\x0f_source_versionJ\x04\b\x1f\x10 \"\xbf\x02\n" +
 	"\bFeedWord\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.picket.wire.FeedWord.StateR\x05state\x12\x0e\n" +
@@ -4880,7 +4889,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x06R\x04rows\x12\x1c\n" +
 	"\ttentative\x18\x05 \x01(\bR\ttentative\x12\x18\n" +
 	"\abatches\x18\x06 \x03(\x06R\abatches\x12 \n" +
-	"\voverwritten\x18\a \x01(\bR\voverwritten\"N\n" +
+	"\voverwritten\x18\a \x01(\bR\voverwritten\x12\x1a\n" +
+	"\benrolled\x18\b \x01(\bR\benrolled\"N\n" +
 	"\x05State\x12\r\n" +
 	"\tSTATE_HAS\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REPLACED\x10\x01\x12\x11\n" +

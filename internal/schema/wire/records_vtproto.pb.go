@@ -632,6 +632,16 @@ func (m *FeedWord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Enrolled {
+		i--
+		if m.Enrolled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Overwritten {
 		i--
 		if m.Overwritten {
@@ -4733,6 +4743,9 @@ func (m *FeedWord) SizeVT() (n int) {
 	if m.Overwritten {
 		n += 2
 	}
+	if m.Enrolled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8080,6 +8093,26 @@ func (m *FeedWord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overwritten = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Enrolled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Enrolled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
