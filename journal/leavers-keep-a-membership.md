@@ -1,5 +1,7 @@
 # A leaver of a group with many walls keeps a membership
 
+Groups now keep memberships too: see `leavers-of-wide-groups.md`.
+
 **Problem.** Whoever leaves a group keeps its walls, and up to 10,000 of them were copied, one row each. With 9,000 walls, 24 leavers took 11 s, and an
 unrelated revocation waited 2.25 s. Departures had changed the code around it, but not that. Past 10,000 the leaver kept a walls-only membership, but
 even then the store listed every wall in order to count them.

@@ -197,6 +197,8 @@ func (m *memory) Scan(prefix []byte, visit func(key, value []byte)) error {
 	return nil
 }
 
+func (m *memory) Memo(_ string, compute func() any) any { return compute() }
+
 func (m *memory) HasPrefix(prefix []byte) (bool, error) {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(m.keys)), func(k string) bool { return strings.HasPrefix(k, string(prefix)) }), nil
 }

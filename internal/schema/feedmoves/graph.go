@@ -24,16 +24,30 @@ type Arrival struct {
 }
 
 // Follow returns where some moves lead, and all later moves from there. An id may come several times.
-func (g Graph) Follow(first ...*picketv1.Move) (found []Arrival) {
-	type visit struct {
-		id              string
-		since           int64
-		isWhole, isLate bool
-	}
+func (g Graph) Follow(first ...*picketv1.Move) []Arrival { return g.Walk().Follow(first...) }
+
+// A Walk follows moves from many ids, and goes each way once. So the ids of one long chain cost no more than its first.
+// It must not outlast a change to the moves.
+type Walk struct {
+	graph    Graph
+	replaced map[visit]bool
+}
+
+type visit struct {
+	id              string
+	since           int64
+	isWhole, isLate bool
+}
+
+// Walk returns one that has gone nowhere yet.
+func (g Graph) Walk() *Walk { return &Walk{graph: g, replaced: map[visit]bool{}} }
+
+// Follow is that of Graph, but may leave out arrivals that the walk has returned before.
+func (w *Walk) Follow(first ...*picketv1.Move) (found []Arrival) {
+	g, replaced := w.graph, w.replaced
 	for _, m := range first {
 		found = append(found, Arrival{Move: m, Since: m.At, IsWhole: m.Whole})
 	}
-	replaced := map[visit]bool{}
 	for i := 0; i < len(found); i++ {
 		a := found[i]
 		here := visit{a.To, a.Since, a.IsWhole, a.IsLate}
@@ -70,11 +84,14 @@ func movesAfter(a Arrival, moves []*picketv1.Move) (later []*picketv1.Move) {
 }
 
 // StandsFor returns where whatever closes an id must go. That is nowhere while the id is in service.
-func (g Graph) StandsFor(id string, s Standing) []Arrival {
+func (g Graph) StandsFor(id string, s Standing) []Arrival { return g.Walk().StandsFor(id, s) }
+
+// StandsFor is that of Graph, but may leave out arrivals that the walk has returned before.
+func (w *Walk) StandsFor(id string, s Standing) []Arrival {
 	if !s.HasEnded() {
 		return nil
 	}
-	return g.Follow(slices.DeleteFunc(slices.Clone(g(id)), func(m *picketv1.Move) bool { return m.Until != Undated || s.Outlasts(m.EndsAt) })...)
+	return w.Follow(slices.DeleteFunc(slices.Clone(w.graph(id)), func(m *picketv1.Move) bool { return m.Until != Undated || s.Outlasts(m.EndsAt) })...)
 }
 
 // Returns returns the moves at some time that have brought an id's own document back, later than all that have left the id.

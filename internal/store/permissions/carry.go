@@ -190,13 +190,7 @@ func (w *writer) carry(r restrictions, to, source string) (changed bool) {
 func (w *writer) keepWallsOf(groups []string, principal, source string) (changed bool) {
 	covered := w.coveredGroups(principal)
 	for _, group := range groups {
-		if covered[group] {
-			continue
-		}
-		for _, object := range w.walls.against(group) {
-			w.keepGroupsWall(object, principal, group, source)
-			changed = true
-		}
+		changed = !covered[group] && w.keepAllWalls(principal, group, source) || changed
 	}
 	return changed
 }

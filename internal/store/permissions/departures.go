@@ -41,6 +41,8 @@ type departureWriter struct {
 	closedIDs  map[string]bool
 	// served has the ids that may have ceased to be withheld, or have got a viewer.
 	served map[string]bool
+	// aboveBefore has the groups above some as they were before the request.
+	aboveBefore map[string]*groupsAbove
 	// unindexed has the objects that may no longer belong in the index of exclusions.
 	unindexed map[string]bool
 }

@@ -23,10 +23,10 @@ func (d *departureWriter) markLeavers(given []*wire.Leaver) {
 			isMarked = true
 		}
 	}
-	keep := func(member string, had map[string]bool) {
-		has := w.livePrincipals(member)
-		for _, lost := range slices.Sorted(maps.Keys(had)) {
-			if has[lost] {
+	keep := func(member string, had []string) {
+		has := w.stillIn(member)
+		for _, lost := range had {
+			if has(lost) {
 				continue
 			}
 			if isUser(lost) || w.has(indexKey(excludedPrefix, lost, "")) {
@@ -39,11 +39,11 @@ func (d *departureWriter) markLeavers(given []*wire.Leaver) {
 	}
 	if len(d.leavers)+len(d.renames) > 0 && w.hasPrefix(keys.AllFrozenPrefix) {
 		for _, member := range slices.Sorted(maps.Keys(d.leavers)) {
-			keep(member, d.old.view.principals(member))
+			keep(member, d.markedBefore(member))
 		}
 		for _, name := range slices.Sorted(maps.Keys(d.renames)) {
 			for _, earlier := range d.renames[name] {
-				keep(name, d.old.view.principals(earlier))
+				keep(name, d.markedBefore(earlier))
 			}
 		}
 	}

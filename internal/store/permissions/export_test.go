@@ -15,3 +15,10 @@ func WithMostRoutes(t *testing.T, routes int) {
 	mostRoutes = routes
 	t.Cleanup(func() { mostRoutes = most })
 }
+
+// WithMostCopiesForOne lasts until the test and its subtests end.
+func WithMostCopiesForOne(t *testing.T, copies int) {
+	most := mostCopiesForOne
+	mostCopiesForOne = copies
+	t.Cleanup(func() { mostCopiesForOne = most })
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // noteClosing remembers a new fact that walls a group off, or may put a group or an old name behind walls.
@@ -35,7 +36,7 @@ func (w *writer) wallNewNames() {
 					continue
 				}
 				for _, group := range slices.Sorted(maps.Keys(w.principals(string(fact.Target)))) {
-					w.forwardWalls(old, group, w.walls.against(group))
+					w.forwardAllWalls(old, group)
 				}
 			}
 		}
@@ -61,6 +62,23 @@ func (w *writer) oldGroups() []string {
 
 func (w *writer) hasOtherNames(user string) bool {
 	return len(w.linksFrom(user)) > 0 || !w.protocol3 && len(w.spellings(user)) > 0
+}
+
+// forwardAllWalls is forwardWalls for all of a group's walls. It lists them only for a name that gets copies.
+func (w *writer) forwardAllWalls(old, group string) {
+	if w.tx.Protocol() < wire.MendsProtocol {
+		w.forwardWalls(old, group, w.walls.against(group))
+		return
+	}
+	places := w.reach(old)
+	if w.walls.countAgainst(group, 1) == 0 || slices.ContainsFunc(places, func(p place) bool { return p.name == group }) {
+		return
+	}
+	for _, to := range places[1:] {
+		if !w.coveredGroups(to.name)[group] {
+			w.keepAllWalls(to.name, group, keys.ByHand)
+		}
+	}
 }
 
 func (w *writer) forwardWalls(old, group string, objects []string) {
@@ -102,18 +120,28 @@ func (w *writer) liftsLiveMembership(s *slot, e edit) bool {
 	return e.lift && w.endsKeptMembership(s, e) && slices.Contains(w.groupsOfOtherNames(s.fact.Name()), string(s.fact.Target))
 }
 
-// groupsOfOtherNames returns the groups that a principal is in only under other names.
+// groupsOfOtherNames returns the groups that a principal is in only under other names, and those whose walls
+// such a group has kept by a membership.
 func (w *writer) groupsOfOtherNames(principal string) (groups []string) {
 	names := w.namesThatReach(principal)
 	for _, name := range names {
 		own := w.livePrincipals(principal)
 		for _, group := range slices.Sorted(maps.Keys(w.livePrincipals(name))) {
 			if !own[group] && !slices.Contains(names, group) {
-				groups = append(groups, group)
+				groups = slices.Concat(groups, []string{group}, w.keptGroupsOf(group))
 			}
 		}
 	}
 	return groups
+}
+
+func (w *writer) keptGroupsOf(group string) []string {
+	if w.tx.Protocol() < wire.MendsProtocol || !isGroup(group) {
+		return nil
+	}
+	return slices.DeleteFunc(w.targets(group, keys.MemberOf), func(above string) bool {
+		return w.isLive(w.load(keys.FactKey(group, keys.MemberOf, above)))
+	})
 }
 
 func (w *writer) namesThatReach(principal string) []string {

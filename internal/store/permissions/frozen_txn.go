@@ -22,6 +22,8 @@ type frozenTxn struct {
 	// viewers has, by folder, those whose grant, end or pin has changed. members has those whose memberships have.
 	viewers map[string]map[string]bool
 	members map[string]bool
+	// hasRegrouped says that a group is among those.
+	hasRegrouped bool
 	// unnamed has the records that may have lost their last name, or never got one.
 	unnamed map[string]bool
 }
@@ -87,6 +89,7 @@ func (t *frozenTxn) noteFact(key []byte) {
 		memo(&t.viewers, fact.Name(), func() map[string]bool { return map[string]bool{} })[string(fact.Target)] = true
 	case keys.MemberOf, keys.MemberEnd:
 		put(&t.members, fact.Name(), true)
+		t.hasRegrouped = t.hasRegrouped || isGroup(fact.Name())
 	default:
 	}
 }

@@ -2,6 +2,7 @@ package permissions
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
@@ -18,7 +19,7 @@ import (
 //   - It is chosen for a lift, and its later copies are listed, by the source that took its member out: see keys.LeftBy.
 //   - An export carries it as it is: see relayKeptMembership.
 
-// keptMemberPrefix, a group and a user, in the bucket keys.Derived, say that the user may have only kept a membership of the group.
+// keptMemberPrefix, a group and a principal, in the bucket keys.Derived, say that the principal may have only kept a membership of the group.
 // keptMembersKey says that every such membership is among them. The digit is the format's version.
 const keptMemberPrefix = "KeptMember1/"
 
@@ -31,12 +32,21 @@ func keptMemberKey(membership keys.Fact) []byte {
 // mostWallsCopied bounds the walls of one group that a user gets copies of, and so what leaving costs.
 const mostWallsCopied = 16
 
+// mostCopiesForOne bounds the copies that one request makes for a user or group, of all groups' walls together.
+// Past it, a group keeps a membership too. So no removal is too large to be saved. Tests lower it.
+var mostCopiesForOne = 1000
+
 // keepWallsAgainst keeps a principal behind a group's walls, but for those that an authoritative source, if one is given, has alone.
-// A group always gets copies: they are its own walls, which its leavers and their other names keep in turn.
+// A group gets copies as far as it can: they are its own walls, which its leavers and their other names keep in turn.
 func (w *writer) keepWallsAgainst(group, member, owner, source string) {
-	membership := w.load(keys.FactKey(member, keys.MemberOf, group))
-	if !w.isLive(membership) && isUser(member) && !isTempWallGroup(group) && (membership.present || w.hasManyWalls(group, owner)) {
-		w.keepMembership(membership, source)
+	most := w.copiesLeftFor(member)
+	if isUser(member) {
+		most = min(most, mostWallsCopied)
+	}
+	if w.keepsByMembership(group, member, owner, source, most) {
+		if most < mostWallsCopied { // it may stand for a single copy
+			w.countWall(member)
+		}
 		return
 	}
 	for _, object := range w.othersWallsAgainst(group, owner) {
@@ -46,9 +56,57 @@ func (w *writer) keepWallsAgainst(group, member, owner, source string) {
 	}
 }
 
-func (w *writer) hasManyWalls(group, owner string) bool {
-	return w.walls.countAgainst(group, mostWallsCopied+1) > mostWallsCopied &&
-		(owner == "" || len(w.othersWallsAgainst(group, owner)) > mostWallsCopied)
+func (w *writer) copiesLeftFor(member string) int {
+	if w.tx.Protocol() < wire.MendsProtocol {
+		return math.MaxInt
+	}
+	return max(mostCopiesForOne-w.leavers[member], 0)
+}
+
+// keepsByMembership gives a principal a kept membership if it has one, or if the group has over so many walls.
+// It reports whether it has.
+func (w *writer) keepsByMembership(group, member, owner, source string, most int) bool {
+	if most == math.MaxInt || isTempWallGroup(group) || member == group {
+		return false
+	}
+	membership := w.load(keys.FactKey(member, keys.MemberOf, group))
+	if w.isLive(membership) || !membership.present && !w.hasMoreWalls(group, owner, most) {
+		return false
+	}
+	w.keepMembership(membership, source)
+	return true
+}
+
+// keepAllWalls gives a principal that is not in a group all of the group's walls, for a name of it that is.
+func (w *writer) keepAllWalls(principal, group, source string) (hasAny bool) {
+	if w.keepsByMembership(group, principal, "", source, w.copiesLeftFor(principal)) {
+		w.tx.Closes(keys.FactKey(principal, keys.MemberOf, group))
+		return true
+	}
+	objects := w.walls.against(group)
+	if len(objects) > 0 && w.tx.Protocol() >= wire.MendsProtocol {
+		w.leavers[principal] += len(objects)
+	}
+	for _, object := range objects {
+		w.keepGroupsWall(object, principal, group, source)
+	}
+	return len(objects) > 0
+}
+
+// hasMoreWalls leaves out those that an authoritative source, if one is given, has alone.
+func (w *writer) hasMoreWalls(group, owner string, than int) bool {
+	if w.walls.countAgainst(group, than+1) <= than {
+		return false
+	}
+	if owner == "" {
+		return true
+	}
+	if w.tx.Protocol() >= wire.MendsProtocol {
+		if summary, exists := w.get(summaryKey(group)); exists && !slices.Contains(parseFeeds(summary), owner) {
+			return true
+		}
+	}
+	return len(w.othersWallsAgainst(group, owner)) > than
 }
 
 // othersWallsAgainst returns the objects. Only the walls themselves say whose they are, so a command looks
@@ -182,6 +240,9 @@ func (w *writer) leaveWallToLeavers(wall *slot) {
 		if w.countWall(leaver); w.err == nil {
 			group := string(wall.fact.Target)
 			w.keepWall(keys.FactKey(wall.fact.Name(), keys.Blocked, leaver), group, w.load(keys.FactKey(leaver, keys.MemberOf, group)).leftBy())
+			if w.tx.Protocol() >= wire.MendsProtocol { // a group's copy must reach its members' other names
+				w.noteClosing(w.parse(keys.FactKey(wall.fact.Name(), keys.Blocked, leaver), nil))
+			}
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 var keptSeeds = flag.Uint64("kept-seeds", 40, "how many stories the twin of kept memberships tells")
@@ -36,7 +37,14 @@ func (f fixture) liftKept(principal string) {
 }
 
 // Two stores get the same writes and lifts. One's groups have few walls, which leavers get copies of, and the other's have many.
-func TestAKeptMembershipOutlastsWhateverCopiesOfWallsWould(t *testing.T) {
+func TestAKeptMembershipOutlastsWhateverCopiesOfWallsWould(t *testing.T) { tellKeptStories(t) }
+
+func TestAGroupsKeptMembershipOutlastsWhateverCopiesOfWallsWould(t *testing.T) {
+	permissions.WithMostCopiesForOne(t, 16)
+	tellKeptStories(t)
+}
+
+func tellKeptStories(t *testing.T) {
 	for seed := range *keptSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

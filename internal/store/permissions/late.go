@@ -118,22 +118,38 @@ func (w *writer) guardLeaver(membership *slot) {
 	if w.protocol3 {
 		return
 	}
-	remaining, sheds := w.livePrincipals(membership.fact.Name()), false
-	var links [][]byte
-	for _, left := range slices.Sorted(maps.Keys(w.principals(string(membership.fact.Target)))) {
-		if !remaining[left] {
-			sheds = w.guardShed(left) || sheds
-			for _, group := range w.groups[left] {
-				links = append(links, keys.FactKey(left, keys.MemberOf, group))
-			}
+	groups, links := w.wallsAndWaysAbove(string(membership.fact.Target))
+	if len(groups) == 0 {
+		return
+	}
+	remains, sheds := w.stillIn(membership.fact.Name()), false
+	for _, left := range groups {
+		sheds = !remains(left) && w.guardShed(left) || sheds
+	}
+	if !sheds {
+		return
+	}
+	w.weaken(membership)
+	for _, link := range links {
+		if !remains(link.member) {
+			w.shedSlot(keys.FactKey(link.member, keys.MemberOf, link.group))
 		}
 	}
-	if sheds {
-		w.weaken(membership)
-		for _, link := range links {
-			w.shedSlot(link)
+}
+
+// wallsAndWaysAbove returns at least the walled groups at and above one, and the memberships that lead to them.
+func (w *writer) wallsAndWaysAbove(group string) (groups []string, links []nesting) {
+	if w.sharesGroups() {
+		above := w.above(group)
+		return above.walled, above.toWalls
+	}
+	groups = slices.Sorted(maps.Keys(w.principals(group)))
+	for _, member := range groups {
+		for _, above := range w.groups[member] {
+			links = append(links, nesting{member, above})
 		}
 	}
+	return groups, links
 }
 
 // guardShed opens the walls and level that a group or folder passes on, once a write, and reports whether it has any.

@@ -328,3 +328,55 @@ func TestAMembershipIsListedWheneverItIsOnlyKept(t *testing.T) {
 	f.liftListed(hand)
 	require.True(t, f.reads("ben", "doc:0"))
 }
+
+// The agency is one of the contractors. ben works for it under a new name, and ana leaves it afterwards.
+func TestATeamsLeavingCostsTheSameWhateverWallsTheGroupHas(t *testing.T) {
+	const nesting = "group:contractors,member,group:agency"
+	cost := func(walls int) int {
+		f := newFixture(t)
+		f.feed(append(wallsAgainst("group:contractors", walls), nesting, "group:agency,member,user:ana", "group:agency,member,user:old",
+			"doc:claim,viewer,group:contractors", "doc:0,viewer,user:ana", "doc:0,viewer,user:ben", "doc:0,viewer,user:cy")...)
+		f.Reads = 0
+		f.rename("user:old", "user:ben")
+		f.lack(nesting)
+		reads := f.Reads
+		require.Empty(t, f.whoReads("doc:claim"))
+		f.feed("group:agency,member,user:cy", "-group:agency,member,user:ana")
+		f.write(&request{}, "-doc:0,blocked,group:contractors")
+		require.Equal(t, []bool{false, false, false}, []bool{f.reads("ana", "doc:0"), f.reads("ben", "doc:0"), f.reads("cy", "doc:0")})
+		return reads
+	}
+	require.Equal(t, cost(1100), cost(3000))
+}
+
+func TestOneLeaverGetsABoundedNumberOfCopiesOfManyGroupsWalls(t *testing.T) {
+	f := newFixture(t, "group:claims,member,user:ben", "doc:299-0,viewer,user:ben")
+	for site := range 300 {
+		f.feed(append(numbered(fmt.Sprintf("doc:%d-%%d,blocked,group:site%03d", site, site), 16), fmt.Sprintf("group:site%03d,member,group:claims", site))...)
+	}
+	require.Less(t, len(f.write(&request{Source: "hr"}, "-group:claims,member,user:ben").Held), 1300)
+	require.False(t, f.reads("ben", "doc:299-0"))
+}
+
+// The department is in a group for each claim. One of those has a wall, and a departure names another.
+func TestLeaversOfAWidelyNestedTeamShareTheWalkThroughItsGroups(t *testing.T) {
+	cost := func(sites int, leaving *request) int {
+		f := newFixture(t, "doc:walled,blocked,group:site0", "doc:walled,viewer,user:u20", "doc:moved,parent,folder:old", "folder:open,viewer,user:u20")
+		f.feed(append(numbered("group:site%d,member,group:claims", sites), numbered("group:claims,member,user:u%d", 21)...)...)
+		f.write(&request{}, "-folder:old,viewer,group:site1")
+		f.NoLift = true
+		f.write(&request{}, "doc:moved,parent,folder:open")
+		f.NoLift = false
+		for i, row := range numbered("-group:claims,member,user:u%d", 21) {
+			if f.write(proto.CloneOf(leaving), row); i == 0 {
+				f.Reads = 0
+			}
+		}
+		require.False(t, f.reads("u20", "doc:moved"))
+		require.Equal(t, leaving.Source == "", f.reads("u20", "doc:walled"))
+		return f.Reads
+	}
+	for _, leaving := range []*request{{Source: "hr"}, {}} {
+		require.Equal(t, cost(10, leaving), cost(2000, leaving))
+	}
+}

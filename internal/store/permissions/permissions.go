@@ -135,9 +135,9 @@ type writer struct {
 	tree       *tree
 	walls      *wallIndex
 	departures *departureWriter
-	// wallsLeft counts the walls of the groups and folders that have been left, and leavers has what left them.
+	// wallsLeft counts the walls of the groups and folders that have been left, and leavers those of each thing that left them.
 	wallsLeft int
-	leavers   map[string]bool
+	leavers   map[string]int
 	// closings has, by user or group, the new facts that may wall it off from something.
 	closings map[string][]keys.Fact
 	// heldMoves has the moves that the request has deferred, and shed the groups and folders that guardShed has seen.
@@ -176,7 +176,7 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	}
 	w.walls = openIndexes(w.records)
 	w.indexOlderExclusions(indexStep)
-	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
+	w.leavers, w.closings, w.shed = map[string]int{}, map[string][]keys.Fact{}, map[string]bool{}
 	if w.departures = newDepartureWriter(w); w.departures != nil {
 		w.departures.begin()
 	}

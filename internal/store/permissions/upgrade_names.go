@@ -43,7 +43,7 @@ func upgradeNames(txn store.Txn) error {
 	}
 	w := &writer{
 		records: k, req: &picketv1.WritePermissionsRequest{AllowUnknown: true}, mayLift: true, tree: newTree(k), walls: openIndexes(k),
-		groups: map[string][]string{}, leavers: map[string]bool{}, closings: map[string][]keys.Fact{}, shed: map[string]bool{},
+		groups: map[string][]string{}, leavers: map[string]int{}, closings: map[string][]keys.Fact{}, shed: map[string]bool{},
 	}
 	reached := everyName
 	for _, name := range w.namesToUpgrade() {

@@ -65,6 +65,28 @@ func (t *countedTxn) step() error {
 	return nil
 }
 
+// memoDiscount is how many of a memo's steps count as one. Most uses cost nothing, but only the steps are the same on all replicas.
+const memoDiscount = 16
+
+type countedMemo struct {
+	value any
+	steps int
+}
+
+func (t *countedTxn) Memo(name string, compute func() any) any {
+	m, _ := t.Txn.Memo(name, func() any {
+		steps, budget := t.steps, t.budget
+		t.steps, t.budget = 0, 0
+		m := countedMemo{value: compute()}
+		m.steps, t.steps, t.budget = t.steps, steps, budget
+		return m
+	}).(countedMemo)
+	if t.budget != 0 {
+		t.spend(1 + m.steps/memoDiscount)
+	}
+	return m.value
+}
+
 func (t *countedTxn) Get(key []byte) ([]byte, bool, error) {
 	if err := t.step(); err != nil {
 		return nil, false, err

@@ -69,6 +69,32 @@ func TestRecentReadsChangeNothingButTheTime(t *testing.T) {
 	require.Positive(t, compareWithForgetful(t, lister, 32, 32, 32, smallCommand+1).scans.bytes)
 }
 
+// Each command uses memos before and after its own writes.
+func TestMemosChangeNothingButTheTime(t *testing.T) {
+	computed, used := 0, 0
+	remembering := machineFunc(func(tx Txn, body []byte) (read []byte, err error) {
+		recall := func(seed byte) {
+			bucket := keys.Bucket(seed % 2)
+			compute := func() any {
+				value, _, _ := tx.Get(bucket.Key("a"))
+				some, _ := tx.HasPrefix(bucket.Key(strings.Repeat("b", 63)))
+				found := fmt.Sprint(string(value), some)
+				_ = tx.Scan(bucket.Key("aa"), func(key, value []byte) { found += string(key) + string(value) })
+				return found
+			}
+			got := tx.Memo(fmt.Sprint(bucket), func() any { computed++; return compute() })
+			require.Equal(t, compute(), got)
+			read, used = fmt.Append(read, got), used+1
+		}
+		recall(body[2])
+		_, err = lister(tx, body)
+		recall(body[3])
+		return read, err
+	})
+	compareWithForgetful(t, remembering, 32, 32, 32, smallCommand+1)
+	require.Less(t, computed, used*3/4)
+}
+
 // compareWithForgetful applies commands of some sizes to two states, and returns the one that keeps what it has read.
 func compareWithForgetful(t *testing.T, machine machineFunc, sizes ...int) *State {
 	forgetful, knowing, seeds := newFixture(t), newFixture(t), rand.NewChaCha8([32]byte{})
@@ -80,7 +106,7 @@ func compareWithForgetful(t *testing.T, machine machineFunc, sizes ...int) *Stat
 	}
 	known := 0
 	apply := func(command *wire.Command) {
-		forgetful.common.keys, forgetful.scans = nil, recentScans{}
+		forgetful.common.keys, forgetful.scans, forgetful.memos = nil, recentScans{}, sharedMemos{}
 		want := forgetful.apply(machine, &wire.LogEntry{Protocol: wire.Protocol}, command)
 		got := knowing.apply(machine, &wire.LogEntry{Protocol: wire.Protocol}, command)
 		require.Equal(t, fmt.Sprint(want), fmt.Sprint(got))

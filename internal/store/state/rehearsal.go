@@ -73,6 +73,7 @@ func (s *State) Rehearse(machine Machine, encoded []byte) error {
 func (s *State) noteChange(change *wire.Change) {
 	s.common.forget(change.GetOps())
 	s.scans.forget(change.GetOps())
+	s.memos.forget(change.GetOps())
 	s.stored.add(change.GetOps())
 	r := s.rehearsal
 	if r == nil {

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -19,9 +18,8 @@ const (
 //
 // It belongs to the writer.
 type recentScans struct {
-	found map[string][]pair
-	// lengths has a bit for the length, modulo 64, of each prefix in a bucket. It tells which prefixes of a key to look up.
-	lengths map[keys.Bucket]uint64
+	found   map[string][]pair
+	lengths prefixLengths
 	bytes   int
 }
 
@@ -30,21 +28,18 @@ type pair struct{ key, value []byte }
 // learn takes all the pairs that the database has under a prefix, which has at least a bucket.
 func (r *recentScans) learn(prefix []byte, pairs []pair, bytes int) {
 	if r.found == nil || r.bytes > mostScansBytes {
-		*r = recentScans{found: map[string][]pair{}, lengths: map[keys.Bucket]uint64{}}
+		*r = recentScans{found: map[string][]pair{}, lengths: prefixLengths{}}
 	}
 	r.found[string(prefix)] = pairs
-	r.lengths[keys.BucketOf(prefix)] |= 1 << (len(prefix) % 64)
+	r.lengths.add(prefix)
 	r.bytes += bytes + len(prefix) + pairOverhead
 }
 
 // forget drops the prefixes under which an entry has changed a key.
 func (r *recentScans) forget(ops []*wire.Op) {
 	for _, op := range ops {
-		lengths := r.lengths[keys.BucketOf(op.Key)]
-		for length := 2; lengths != 0 && length <= len(op.Key); length++ {
-			if lengths>>(length%64)&1 != 0 {
-				delete(r.found, string(op.Key[:length]))
-			}
+		for prefix := range r.lengths.of(op.Key) {
+			delete(r.found, string(prefix))
 		}
 	}
 }

@@ -65,9 +65,10 @@ type State struct {
 	protocol  atomic.Uint32
 	ids       idFilter
 	gaps      atomic.Pointer[Gaps]
-	// common, scans and stored spare commands some of their reads.
+	// common, scans, memos and stored spare commands some of their reads.
 	common commonKeys
 	scans  recentScans
+	memos  sharedMemos
 	stored keyFilter
 	// writing keeps Apply apart from Fill and from the start of a rehearsal.
 	writing   sync.Mutex

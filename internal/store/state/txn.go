@@ -45,6 +45,9 @@ type Txn interface {
 	Scan(prefix []byte, visit func(key, value []byte)) error
 	Set(key, value []byte) error
 	Delete(key []byte) error
+	// Memo returns what compute would, perhaps from an earlier command. compute must only read, by this Txn and
+	// prefixes of at least a bucket, and use nothing but those answers and the name. Nobody may change its result.
+	Memo(name string, compute func() any) any
 	Guard
 }
 
@@ -85,6 +88,9 @@ type txn struct {
 	unordered map[keys.Bucket][]*slot
 	// prefixes has, in a rehearsal, those under which a change could have given a read another answer.
 	prefixes map[string]bool
+	// memos has those that the command has used, and making the one that is being computed.
+	memos  map[string]ownMemo
+	making *memo
 }
 
 func newTxn(db *pebble.DB, guard *guard) *txn {
@@ -153,6 +159,7 @@ func (t *txn) recall(key []byte, s *slot) bool {
 }
 
 func (t *txn) Get(key []byte) ([]byte, bool, error) {
+	t.noteRead(key)
 	s, err := t.slot(key)
 	if err != nil {
 		return nil, false, err
@@ -202,6 +209,7 @@ func (t *txn) recallScan(prefix []byte) (pairs []pair, ok bool) {
 
 func (t *txn) HasPrefix(prefix []byte) (bool, error) {
 	if pairs, ok := t.recallScan(prefix); ok {
+		t.noteRead(prefix)
 		return len(pairs) > 0, nil
 	}
 	found, err := t.seek(prefix)
@@ -263,6 +271,7 @@ func (t *txn) order(bucket keys.Bucket) (err error) {
 }
 
 func (t *txn) dependOn(prefix []byte) {
+	t.noteRead(prefix)
 	if t.prefixes != nil {
 		t.prefixes[string(prefix)] = true
 	}
@@ -270,6 +279,7 @@ func (t *txn) dependOn(prefix []byte) {
 
 func (t *txn) Scan(prefix []byte, visit func(key, value []byte)) error {
 	if pairs, ok := t.recallScan(prefix); ok {
+		t.noteRead(prefix)
 		for _, p := range pairs {
 			visit(p.key, p.value)
 		}

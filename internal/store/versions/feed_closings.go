@@ -20,7 +20,10 @@ func followsTimes(v *wire.Version) bool { return v.LeftAt != 0 }
 
 // addFeedMoves adds a step for each id that an ended one stands for.
 func (k *walk) addFeedMoves(id string, sure bool) {
-	for _, a := range k.standsFor(id, k.of(id).Version) {
+	if k.byFeeds[sure] == nil {
+		k.byFeeds[sure] = k.feedGraph().Walk()
+	}
+	for _, a := range k.standsFurtherFor(k.byFeeds[sure], id, k.of(id).Version) {
 		h := k.of(a.To)
 		s := step{id: a.To, number: max(min(a.First, h.Number), 1), sure: sure && a.IsWhole, byFeed: true}
 		if k.add(s); !a.IsReplaced && s.number < h.startOf(h.Number) {
@@ -36,6 +39,15 @@ func (w *writer) standsFor(id string, v *wire.Version) []feedmoves.Arrival {
 	return w.feedGraph().StandsFor(id, feedmoves.StandingOf(v))
 }
 
+// standsFurtherFor leaves out what a walk has come to already. Entries of earlier protocols go all the way from each id,
+// since that may take them past the bound on a command's steps.
+func (w *writer) standsFurtherFor(walk *feedmoves.Walk, id string, v *wire.Version) []feedmoves.Arrival {
+	if !followsTimes(v) || w.tx.Protocol() < wire.MendsProtocol {
+		return w.standsFor(id, v)
+	}
+	return walk.StandsFor(id, feedmoves.StandingOf(v))
+}
+
 // placeClosings comes before a command's closings. It gives a record to each id without one that they are to reach.
 func (w *writer) placeClosings(cmd *wire.VersionCommand) {
 	if w.protocol7 {
@@ -49,12 +61,16 @@ func (w *writer) placeClosings(cmd *wire.VersionCommand) {
 }
 
 func (w *writer) placeHeirsOf(ids ...string) {
+	walk := w.feedGraph().Walk()
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		for _, to := range feedmoves.IDsOf(w.standsFor(id, w.load(id)), id) {
+		for _, to := range feedmoves.IDsOf(w.standsFurtherFor(walk, id, w.load(id)), id) {
 			w.ensureRecord(to)
 		}
 	}
 }
+
+// enoughConflicts is more than a refusal lists. Each further one could cost a walk through all of an id's later ones.
+const enoughConflicts = 20
 
 // redirectChunks moves the retractions of an ended id's chunks to the ids that serve the same text, since its own is erased.
 // Positions mean nothing in other text, so a document that has such refuses the request.
@@ -67,7 +83,7 @@ func (w *writer) redirectChunks(cmd *wire.VersionCommand) (learners []idPair) {
 			kept = append(kept, r)
 			continue
 		}
-		if !w.expect(r.Id, v, r.ExpectedVersion) {
+		if !w.expect(r.Id, v, r.ExpectedVersion) || len(w.conflicts) >= enoughConflicts && w.tx.Protocol() >= wire.MendsProtocol {
 			continue
 		}
 		var servers, others []string

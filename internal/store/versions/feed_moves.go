@@ -37,6 +37,10 @@ type dueMove struct {
 	passes bool
 }
 
+func (d dueMove) closesAnything() bool {
+	return len(d.holds) > 0 || d.left.Expires != nil || keys.HasRetractions(d.left)
+}
+
 // beginMoves records a command's moves before its puts, and passes on what closes their old ids.
 func (w *writer) beginMoves(cmd *wire.VersionCommand) *mover {
 	m := &mover{writer: w, cmd: cmd, puts: map[string]*wire.VersionCommand_Put{}}
@@ -63,7 +67,7 @@ func (w *writer) beginMoves(cmd *wire.VersionCommand) *mover {
 		if m.puts[d.From] == nil {
 			w.ensureRecord(d.From)
 		}
-		if d.passes {
+		if d.passes && (d.closesAnything() || w.tx.Protocol() < wire.MendsProtocol) {
 			for _, to := range feedmoves.IDsOf(graph.Follow(d.asMove()), d.From) {
 				m.pass(d, to, screened[to])
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -61,12 +62,14 @@ type walk struct {
 	histories map[string]*history
 	taken     map[step]bool
 	queue     []step
+	// byFeeds has the feeds' moves that it has followed, by whether it came to them for sure.
+	byFeeds map[bool]*feedmoves.Walk
 	// partsFollowed is the links that it has followed, other than moves.
 	partsFollowed []link
 }
 
 func (w *writer) newWalk() *walk {
-	return &walk{writer: w, histories: map[string]*history{}, taken: map[step]bool{}}
+	return &walk{writer: w, histories: map[string]*history{}, taken: map[step]bool{}, byFeeds: map[bool]*feedmoves.Walk{}}
 }
 
 func (k *walk) of(id string) *history {
