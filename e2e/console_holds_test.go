@@ -31,6 +31,7 @@ func TestAnAuditKeyPreviewsAChangeInTheConsole(t *testing.T) {
 	s.permit("doc:a parent folder:claims", "doc:b parent folder:claims", "folder:claims viewer user:ana",
 		"group:legal member user:bo", "group:legal member user:cy")
 	b := signInWith(t, browser, c, "audit")
+	const withLift = " That is for a writer with the scope lift. Without it, walls, levels and revocations may stay."
 	preview := func(verb, subject, relation, object string) {
 		b.enter("#audit-verb", verb)
 		b.enter("#audit-subject", subject)
@@ -41,12 +42,12 @@ func TestAnAuditKeyPreviewsAChangeInTheConsole(t *testing.T) {
 	b.askAuditor("Who would gain or lose by a change?", "#audit-object", "")
 	b.mentions("#answer .bad", "Refused")
 	preview("add", "group:legal", "viewer", "folder:claims")
-	b.shows("#answer .summary", "2 users would gain 2 documents, and 0 users would lose 0 documents. Nothing was changed.")
+	b.shows("#answer .summary", "2 users would gain 2 documents, and 0 users would lose 0 documents. Nothing was changed."+withLift)
 	b.mentions("#answer tbody tr", "bo cy")
 	b.shows("#answer th", "place", "documents", "people_gaining", "people_losing", "walled", "level", "first_gaining", "first_losing")
 	b.screenshot()
 	preview("add", "user:ana", "blocked", "doc:b")
-	b.shows("#answer .summary", "0 users would gain 0 documents, and 1 user would lose 1 document. Nothing was changed.")
+	b.shows("#answer .summary", "0 users would gain 0 documents, and 1 user would lose 1 document. Nothing was changed."+withLift)
 	preview("remove", "user:ana", "viewer", "folder:claims")
 	b.mentions("#answer .summary", "1 user would lose 2 documents")
 	s.put(doc("c", "Three"))

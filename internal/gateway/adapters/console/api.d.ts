@@ -2,7 +2,7 @@
 // a zero or empty field is absent, and a 64-bit number is a string.
 
 type Relationship = { object: string; relation: string; subject: string; until?: string };
-type Caller = { caller: string; scopes: string[]; user?: string };
+type Caller = { caller: string; scopes: string[]; user?: string; confinement?: { prefixes?: string[]; folders?: string[] } };
 type Match = { start?: number; end: number };
 type Result = {
   documentId: string; version: string; chunk?: number; score?: number;

@@ -1,6 +1,6 @@
 // Asks an auditor's questions, and shows the answers as tables. Their columns and cells are those of the commands' --csv.
 
-import { call, gatewayTime, misspelt } from "./api.js";
+import { call, gatewayTime, may, misspelt } from "./api.js";
 import { writeOf } from "./changes.js";
 import { button, byId, count, el, failure, field, fill, name, onSubmit, plural, utc, waiting } from "./dom.js";
 import { decode, inFull } from "./snapshot.js";
@@ -79,7 +79,8 @@ const questions = {
         rows: (found.places ?? []).map((p) => [p.place, p.documents ?? "0", String(p.peopleGaining ?? 0), String(p.peopleLosing ?? 0),
           String(p.walled ?? false), String(p.level ?? 0), p.gaining?.join(" ") ?? "", p.losing?.join(" ") ?? ""]),
         next: found.nextPageToken, total: found.total, snapshot: found.snapshot,
-        summary: `${effect("gain", found.peopleGaining, found.documentsGained)}, and ${effect("lose", found.peopleLosing, found.documentsLost)}. Nothing was changed.`,
+        summary: `${effect("gain", found.peopleGaining, found.documentsGained)}, and ${effect("lose", found.peopleLosing, found.documentsLost)}. Nothing was changed.` +
+          (assumesLift ? " That is for a writer with the scope lift. Without it, walls, levels and revocations may stay." : ""),
       };
     },
   },
@@ -92,10 +93,15 @@ const questions = {
   },
 };
 
+/** A key that may not write is shown what one with every right would do. */
+let assumesLift = false;
+
 /** Ends the question under way, so that a slow answer never stands under a later one. */
 let latest = new AbortController();
 
-export function startAudit() {
+/** @param {Caller} caller */
+export function startAudit(caller) {
+  assumesLift = !may(caller, "permissions");
   fill("question", ...Object.keys(questions).map((text) => el("option", text)));
   field("audit-from").value = new Date(Date.now() - 7 * 86_400_000).toISOString().slice(0, 10);
   const reset = () => {

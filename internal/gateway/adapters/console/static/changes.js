@@ -33,10 +33,11 @@ export function startChanges(caller) {
 /** @param {Relationship} relationship */
 const inWords = ({ subject, relation, object, until }) => el("span", name(subject), ` as ${relation} of `, name(object), !!until && ` until ${utc(until)}`);
 
-/** Says what a grant does to the end that its relationship had when this tab revoked it. @param {Relationship} relationship */
+/** Says what a grant does to the end that its relationship had, which only the tab that revoked it knows. @param {Relationship} relationship */
 function fateOfEnd(relationship) {
   const last = readLog().find((change) => keyOf(change) === keyOf({ relationship }) && change.changed);
-  if (last?.verb !== "remove" || relationship.until) return false;
+  if (relationship.until) return false;
+  if (last?.verb !== "remove") return el("span.faint", ". If it had an end and was revoked, it may come back without one.");
   if (last.end) return el("span.end", `. It keeps its end, ${utc(last.end)}.`);
   return !!last.relationship.until && el("span.end", `, with no end. It had one, ${utc(last.relationship.until)}, which Grant back would keep.`);
 }
@@ -191,7 +192,8 @@ function showLog() {
     const undoable = changed !== false && !wasWallsOnly && !superseded.has(key);
     if (changed !== false) superseded.add(key);
     return el("li",
-      el("div", el("b", heading(change)), inWords({ ...relationship, until: end ?? relationship.until }), el("span.faint", ` ${time} UTC`),
+      el("div", el("b", heading(change)), inWords({ ...relationship, until: end ?? relationship.until }),
+        verb === "add" && !!changed && !end && !relationship.until && ", with no end", el("span.faint", ` ${time} UTC`),
         wasWallsOnly && el("p.faint", "It was walls-only, so there is no grant to give back."),
         isHeld && el("p.faint", changed ? "The walls and level that came with it stay, until picket lift ends them." : "picket lift lists it, with the reason.")),
       undoable && changed === undefined && button("undo.again", "Send again", () => confirmChange(verb, relationship)),

@@ -41,12 +41,20 @@ function askForKey(why) {
 }
 
 /** @param {Caller} caller */
+function describeConfinement({ confinement: { folders = [], prefixes = [] } = {} }) {
+  const places = [...folders.map((folder) => `the folder “${folder}”`), ...prefixes.map((prefix) => `ids that begin with “${prefix}”`)];
+  return places.length > 0 && el("p.notice.warn", `This key is confined to ${places.join(", ")}. A user may see more than it finds.`);
+}
+
+/** @param {Caller} caller */
 function showView(caller) {
   const audits = may(caller, "audit");
   const review = audits || may(caller, "permissions");
   const holds = audits || may(caller, "kept") || may(caller, "documents");
   const views = { search: review || may(caller, "search") || !holds, audit: audits, review, holds, synonyms: audits, cluster: audits };
   const current = Object.entries(views).find(([view, allowed]) => allowed && location.hash === `#${view}`)?.[0] ?? (views.search ? "search" : "holds");
+  const isRefused = Object.entries(views).some(([view, allowed]) => !allowed && location.hash === `#${view}`);
+  fill("key-limits", isRefused && failure("This key's scopes don't allow that page."), describeConfinement(caller));
   byId("tabs").hidden = !review && !holds;
   for (const [view, allowed] of Object.entries(views)) {
     byId(`tab-${view}`).hidden = !allowed;
@@ -80,7 +88,7 @@ function start(caller, link) {
   startChanges(caller);
   if (!byId("tab-review").hidden) startReview(caller);
   if (!may(caller, "audit")) return;
-  startAudit();
+  startAudit(caller);
   startCluster();
   const [user, doc] = [link.get("user"), link.get("doc")];
   if (user && doc) explain(user, doc, "");
