@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"container/list"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -21,21 +23,31 @@ const (
 type waits struct {
 	mu sync.Mutex
 	// recent has those since usual was worked out.
-	recent  []time.Duration
-	usual   time.Duration
-	idle    bool
-	probing bool
+	recent []time.Duration
+	usual  time.Duration
+	// underWay has when each of the others began, oldest first.
+	underWay list.List
+	idle     bool
+	probing  bool
 }
 
-func (w *waits) add(took time.Duration) {
+// measure runs a wait for the trail. One that fails says nothing of the disk's speed, unless its caller has given up.
+func (w *waits) measure(ctx context.Context, wait func() error) error {
+	w.mu.Lock()
+	began := w.underWay.PushBack(time.Now())
+	w.mu.Unlock()
+	err := wait()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.recent) < mostWaits {
+	took := time.Since(w.underWay.Remove(began).(time.Time))
+	if len(w.recent) < mostWaits && (err == nil || ctx.Err() != nil) {
 		w.recent = append(w.recent, took)
 	}
+	return err
 }
 
-// Wait returns the median wait for the trail since it was last called, or what it last returned if there was none.
+// Wait returns the median wait for the trail since it was last called, or the last such median if none has ended. It is at
+// least the age of the oldest that is under way.
 func (s *Service) Wait() time.Duration {
 	w := &s.waits
 	w.mu.Lock()
@@ -43,6 +55,9 @@ func (s *Service) Wait() time.Duration {
 	if w.idle = len(w.recent) == 0; !w.idle {
 		slices.Sort(w.recent)
 		w.usual, w.recent = w.recent[len(w.recent)/2], w.recent[:0]
+	}
+	if oldest := w.underWay.Front(); oldest != nil {
+		return max(w.usual, time.Since(oldest.Value.(time.Time)))
 	}
 	return w.usual
 }
@@ -57,22 +72,18 @@ func (s *Service) ProbeIfIdle() {
 	}
 	w.probing = true
 	go func() {
-		if took, err := timeSync(filepath.Join(s.Node.DataDir, probeName)); err == nil { // Ready tells of a disk that fails
-			w.add(took)
-		}
+		_ = w.measure(context.Background(), func() error { return syncProbe(filepath.Join(s.Node.DataDir, probeName)) }) // Ready tells of a disk that fails
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.probing = false
 	}()
 }
 
-func timeSync(path string) (time.Duration, error) {
+func syncProbe(path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	began := time.Now()
 	_, err = file.Write(make([]byte, probeBytes))
-	err = errors.Join(err, file.Sync(), file.Close())
-	return time.Since(began), err
+	return errors.Join(err, file.Sync(), file.Close())
 }

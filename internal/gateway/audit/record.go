@@ -46,14 +46,16 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 		entry.Caller, entry.Application, entry.BeganAfter = who.Name, who.Application, known.after
 		entry.Floor, entry.FloorAgeMs = trail.Moment(token.Token{Pair: known.floor}), uint64(known.age.Milliseconds())
 		s.witness.serve(trail.Token(entry.Snapshot))
-		id, err := s.append(ctx, startOf(began, answered), entry)
+		var id string
+		err = s.waits.measure(ctx, func() (err error) {
+			id, err = s.append(ctx, startOf(began, answered), entry)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
 		resp.Header().Set(Header, id)
-		waited := s.Clock.Now().Sub(answered)
-		s.delay.Observe(waited.Seconds())
-		s.waits.add(waited)
+		s.delay.Observe(s.Clock.Now().Sub(answered).Seconds())
 		return resp, nil
 	}
 }
