@@ -92,7 +92,7 @@ func (ls *loads) review(protected [2]string) (filling, changed bool) {
 	}
 	for name, l := range ls.byCaller {
 		switch hasRoom := anyHeld && !ls.isHeavy(name, protected); {
-		case hasRoom && l.queueing > 0 && l.asked < 0.9*l.demand: // its backlog is going
+		case hasRoom && l.queueing > 0 && l.asked < goingBacklog*l.demand:
 		case hasRoom && l.working > max(fillingCost, l.least):
 			l.filling, filling = l.filling+1, true
 		case hasRoom && l.queueing == 0:

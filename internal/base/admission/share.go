@@ -17,6 +17,8 @@ import (
 // and sees if searches get quicker. So a flood that was there first doesn't pass for normal.
 //
 // An honest heavy caller's least share is several times what it usually needs. A flood that queues never counts as usual.
+// Nor is a share cut to much less than another caller keeps at work for seconds. So whoever is taken for the flood has an
+// equal part, and a backlog may still be served first.
 //
 // journal/fair-shares.md has the measurements.
 const (
@@ -42,6 +44,12 @@ const (
 	// An adjustment changes a share by a gain times the part by which searches miss their time, or by mostChange.
 	growthGain, cutGain, mostChange = 0.15, 0.45, 0.3
 
+	// nearlyEqual is the part of the most that another caller keeps at work which a caller is left. It is under 1, so
+	// that several floods can be cut together. What counts as kept grows by keptGrowth in an adjustment at most.
+	nearlyEqual, keptGrowth = 0.85, 1.03
+	// A caller that asks for less than goingBacklog times its recent mean has a backlog that is going.
+	goingBacklog = 0.9
+
 	longestRest = time.Second
 )
 
@@ -65,6 +73,8 @@ type share struct {
 	demand float64
 	// usual is the mean number of its working requests, at times when none had to queue.
 	usual float64
+	// working is the mean cost of its working requests. kept follows that down at once, and up slowly. equal is its equal part.
+	working, kept, equal float64
 }
 
 // Regulate adjusts callers' shares until ctx ends. Searches go through the first lane.
@@ -96,6 +106,9 @@ func (r *regulator) adjust(full bool) {
 	isUnusual := isFlooded || r.held || full && r.latest > verySlowFactor*r.normal
 	r.loads.begin()
 	busyReaders := 0
+	for _, l := range r.lanes {
+		l.findEqualParts()
+	}
 	r.eachAccount(func(l *Lane, a *account) {
 		l.observe(a, !isUnusual)
 		if l == r.lanes[0] && a.share != nil && a.share.demand >= notable {
@@ -231,6 +244,12 @@ func (l *Lane) observe(a *account, mayBeUsual bool) {
 	}
 	s := a.share
 	s.demand += (demand - s.demand) / demandSpan
+	s.working += (float64(a.used[cost]) - s.working) / demandSpan
+	growth := keptGrowth
+	if demand < goingBacklog*s.demand {
+		growth = 1 / keptGrowth
+	}
+	s.kept = min(s.working, max(1, s.kept*growth))
 	s.wasCut = s.wasCut && s.demand >= s.cost/2
 	if mayBeUsual && len(a.queue) == 0 {
 		// A flood has a moment without a queue too, before anyone else has searched. That must count for little.
@@ -242,8 +261,27 @@ func (l *Lane) observe(a *account, mayBeUsual bool) {
 	}
 }
 
+// findEqualParts goes by the two callers that keep most at work.
+func (l *Lane) findEqualParts() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var most, second float64
+	for _, a := range l.accounts {
+		if s := a.share; s != nil {
+			most, second = max(most, s.kept), max(second, min(most, s.kept))
+		}
+	}
+	for _, a := range l.accounts {
+		if s := a.share; s != nil && s.kept == most {
+			s.equal = nearlyEqual * second
+		} else if s != nil {
+			s.equal = nearlyEqual * most
+		}
+	}
+}
+
 func (l *Lane) leastFor(s *share) float64 {
-	return min(float64(l.limits.Share), max(float64(l.limits.Least), float64(l.limits.Headroom)*s.usual))
+	return min(float64(l.limits.Share), max(float64(l.limits.Least), float64(l.limits.Headroom)*s.usual, s.equal))
 }
 
 // hasExcess leaves some slack above the least share, or what is normal would be learned only until that began to grow.

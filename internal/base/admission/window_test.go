@@ -238,7 +238,7 @@ func TestGatewaysComeToLikePartsAndRecoverWithinASecond(t *testing.T) {
 				n.offer(0.7, 1)
 				after := n.offer(0.7, 2)
 				share := n.shareOfCapacity(&during.inTime, 4)
-				require.Greater(t, share, 0.7)
+				require.Greater(t, share, 0.78)
 				shares <- share
 				require.Greater(t, n.shareOfCapacity(&during.inSecond, 4), 0.9)
 				for _, lane := range all {

@@ -79,6 +79,7 @@ func (g *Gate) compareValues(ctx context.Context, id string, v *mirror.Version) 
 	}
 	number := v.Number
 	c.found, c.err = g.checks.do(ctx, comparisonKey(id, v), valuesTimeout, func(ctx context.Context) (found fingerprint.Marks, err error) {
+		admission.Spend(ctx, 1)
 		err = admission.Compute(ctx, 0, func(ctx context.Context) (err error) {
 			found, err = g.compare(ctx, id, number)
 			return err

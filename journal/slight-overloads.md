@@ -1,0 +1,32 @@
+# A slight overload keeps its wide window
+
+**The problem.** Offered 105 to 112% of its capacity, a cluster refused 22 to 46%. On two cores it was 46% too: once the queue had stood, the rate fell to 0.58 and stayed there.
+
+**The cause** was a loop that fed itself. A window went narrow whenever more was asked for than its best rate, and then took the narrow rate for its best. Nodes work in batches, so that rate is lower, and
+the caller went on seeming to ask for far too much. `slight_test.go` has such a cluster. The figures are the shares of 1.1 times its capacity that it refuses, where 9% must be.
+
+| design | one gateway | three or six |
+| --- | --- | --- |
+| 0.4.0 | 31 to 34% | 31 to 38% |
+| Narrow only from 1.3 times the best rate, and keep that rate | 9%, but 21% after a burst | 8 to 34% |
+| **The same from 1.6 times. A gateway that gets what it asks for stays wide. One that refuses sizes its window by what is asked** | 9% | 5 to 12% |
+
+The second row failed for a reason that I had not foreseen. A wide window goes by its own best rate, so the gateway with a little less loses more, until it bears everybody's excess. With three that is 1.37 times its rate.
+It then told the others that the caller was pressed. And after a burst, 1.1 over the narrow rate of 0.75 is still above 1.3.
+
+Rejected on paper: allowing more time the slighter the overload is. A gateway with a larger share would seem less overloaded, be allowed more, and take more still.
+
+So two links are gone: the narrow rate no longer sets the best one, and a slight overload no longer narrows anything. **The cost:** between 1 and 1.6 times the capacity answers take 0.6 s, or up to 2 s before refusals begin. They used to be quick, and a third fewer.
+
+## Short queues that buy nothing
+
+Beside a disk whose audit trail took 60 to 100 ms, three times the capacity got 46 to 60% of it answered, and under 7% inside 80 ms. The slow disk left less time for the work, so the window was cut to its floor, in vain.
+The time after the work now counts as noise does: where answers would be late with no queue, more is allowed. In the model that took the rate from 0.63 to 0.99.
+
+| the narrow window's floor, of the first rate | late joiners: the worst share inside 80 ms; the most unequal part | costly requests in time, at worst |
+| --- | --- | --- |
+| 0.58, as it was | 0.82; 15% | 0.92 |
+| **0.7** | 0.84; 23% | 0.89 |
+| 0.8 | 0.83; 43% | 0.79 |
+
+Those aim at a median of 55 ms. At 58, as before, the late joiners' worst was 0.77 to 0.79.
