@@ -128,3 +128,16 @@ func TestAnExportWithdrawsAnImportedRowThatAnApplicationLoadedFirst(t *testing.T
 	mustRun(t, "sync", "--dir", c.Dir, "--source", "claims", claimsOfDay(t, 0, "a", "b", "c"))
 	require.Nil(t, s.get("ana", "erased"))
 }
+
+func TestAMoveThatWasRefusedGetsTheSameAnswerAgain(t *testing.T) {
+	_, s := start(t, oneOfEach)
+	s.share("ana", doc("old", "a flood"))
+	moved := doc("new", "a flood")
+	moved.MovedFrom, moved.ExpectedVersion = []string{"old"}, new(uint64(1))
+	req := &pb.PutDocumentsRequest{RequestId: "night-1", Documents: []*pb.Document{moved}, Load: &pb.Load{Source: "claims"}}
+	_, first := s.PutDocuments(s.ctx(), req)
+	require.Equal(t, refusal.Conflict, refusal.ReasonOf(first))
+	s.put(doc("new", "hail"))
+	require.Equal(t, first.Error(), errorOf(s.PutDocuments(s.ctx(), req)).Error())
+	require.NotNil(t, s.get("ana", "old"))
+}

@@ -70,8 +70,8 @@ func (m *mover) record(ctx context.Context, first *loading.Plan, replanned bool)
 	switch {
 	case err != nil || plan.Recording == nil:
 		return plan, err
-	case isRepeat: // the same request would have recorded its moves
-		return nil, refusal.Invalid("request_id %q was already used for a different request", m.req.RequestId)
+	case isRepeat: // it was refused, or the id is another request's, and the store says which
+		return plan.Refused("the first answer to this request_id has just been forgotten"), nil
 	}
 	return nil, refusal.Unavailable(versions.Replan, "other writes to the ids that the moves name got in first; send the request again")
 }

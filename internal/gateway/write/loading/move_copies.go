@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/feedmoves"
@@ -47,8 +45,9 @@ func (s Service) planCopies(ctx context.Context, plan *Plan, req *picketv1.PutDo
 		plan.moves, own = stored.moves.Load, renumberingsOf(req, stored)
 	}
 	if len(own) > 0 {
-		if conflicts := foreseenConflicts(steps, stored); len(conflicts) > 0 { // such a request does nothing at all
-			return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s", refusal.List(conflicts))
+		if conflicts := foreseenConflicts(steps, stored); len(conflicts) > 0 { // such a request does nothing but leave its receipt
+			*plan = *plan.Refused(refusal.List(conflicts))
+			return nil
 		}
 	}
 	if isUnrecorded {

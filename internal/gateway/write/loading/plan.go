@@ -39,10 +39,21 @@ type Plan struct {
 	moves *feedmoves.Load
 }
 
+// Refused returns a plan that changes nothing, and whose answer is a conflict, unless the request has a receipt already.
+func (p *Plan) Refused(why string) *Plan {
+	refused := &Plan{Command: &wire.VersionCommand{Refusal: why}, documents: p.documents}
+	for _, put := range p.Command.Puts[:p.documents] {
+		refused.Command.Puts = append(refused.Command.Puts, &wire.VersionCommand_Put{Id: put.Id})
+	}
+	return refused
+}
+
 // Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
 // whatever its own plan has found.
 func (p *Plan) Response(token string, result *wire.VersionResult) (*picketv1.PutDocumentsResponse, error) {
-	if result.Refusal != "" {
+	if result.Refusal != "" && len(result.Outcomes) == 0 {
+		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s", result.Refusal)
+	} else if result.Refusal != "" {
 		return nil, refusal.New(connect.CodeFailedPrecondition, feedmoves.Ended, "%s", result.Refusal)
 	}
 	resp := &picketv1.PutDocumentsResponse{Token: token, Versions: result.Versions[:p.documents]}
@@ -115,7 +126,7 @@ func (s Service) plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	if err := s.planCopies(ctx, plan, req, steps, stored, again); err != nil {
 		return nil, err
 	}
-	if req.GetLoad() == nil || plan.Recording != nil {
+	if req.GetLoad() == nil || plan.Recording != nil || plan.Command.Refusal != "" {
 		return plan, nil
 	}
 	if !req.GetLoad().GetReportsEnded() {
