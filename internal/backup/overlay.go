@@ -97,6 +97,7 @@ func (o *overlay) compare(read recordReader, n *news) error {
 			}
 			n.add(p)
 		}
+		n.noteRewritten(ops)
 	}
 	return nil
 }

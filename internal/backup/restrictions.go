@@ -15,6 +15,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/feedmoves"
@@ -39,6 +40,9 @@ const (
 	kindLeave     kind = "revoke-again"
 	kindOwnLink   kind = "own-walls-only"
 	kindRecord    kind = "record"
+	// kindSpelling links two names of a directory's user, and kindOldName closes one.
+	kindSpelling kind = "spelling"
+	kindOldName  kind = "old-name"
 	// kindKeepOut and kindOrigin are for what release 0.3.1 has listed or stored: see restrictions_earlier.go.
 	kindKeepOut kind = "keep-out"
 	kindOrigin  kind = "origin"
@@ -67,8 +71,9 @@ const (
 // whole chain there. A hold that the old cluster still has came after any purge, and comes before all else that takes
 // text out of service.
 var kinds = []kind{
-	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord, kindOrigin, kindKeepOut,
-	kindDeparture, kindLeaver, kindMove, kindStay, kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindVacate, kindRetract, kindCheck,
+	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord, kindSpelling, kindOldName,
+	kindOrigin, kindKeepOut, kindDeparture, kindLeaver, kindMove, kindStay, kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile,
+	kindDocument, kindVacate, kindRetract, kindCheck,
 }
 
 // A restriction is one line of a list: a write of the old cluster's that this one lacks, and that opens nothing. It is
@@ -142,6 +147,11 @@ type news struct {
 	changed map[string]difference
 	// onlyHere has the facts that this cluster has changed, and that are as in the backup there.
 	onlyHere map[string]pair
+	// rewritten has the keys of those that the old cluster has written all the same. lacksHistory says that it may have more.
+	rewritten    map[string]bool
+	lacksHistory bool
+	// loads says, for the sources that both clusters have loaded, how ours stands to theirs.
+	loads map[string]rules.Order
 	// dropped has the records of kept versions that this cluster has deleted, and that are as in the backup there.
 	dropped map[string]difference
 	// written has the old cluster's value of every record that it has changed, even if this one has the same. It is nil for a deletion.
@@ -198,7 +208,10 @@ func (n *news) addAllOf(ctx context.Context, s *operator.Session, old *survivor)
 	for key := range unseen {
 		n.add(pair{key: []byte(key)})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return n.readRewritten(old)
 }
 
 // under returns the differences whose keys pass a test, in order.
@@ -266,7 +279,7 @@ func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, 
 func (l *lister) newNews(of token.Store, since uint64) *news {
 	n := &news{
 		of: of, history: l.origin.backupsHistory(of), edits: l.edits[of], since: since,
-		changed: map[string]difference{}, dropped: map[string]difference{},
+		changed: map[string]difference{}, dropped: map[string]difference{}, rewritten: map[string]bool{}, loads: map[string]rules.Order{},
 		onlyHere: map[string]pair{}, written: map[string]*wire.Op{}, sameRenames: map[permissions.Forward]bool{},
 	}
 	if l.listed != nil {
@@ -287,12 +300,16 @@ func (l *lister) add(r restriction, format string, args ...any) {
 
 // take lists one history's restrictions.
 func (l *lister) take(ctx context.Context, n *news) error {
+	if err := l.contest(ctx, n); err != nil {
+		return err
+	}
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
 		l.permissions = append(l.permissions, n)
 		l.listOrigins(n)
 		l.repeated = slices.Concat(l.repeated, n.repeated, l.dropRenamesOfOurNames(n))
-		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
+		l.listDirectorysClosings(n)
+		return errors.Join(l.listFacts(n), l.listRecords(n), l.listSpellings(ctx, n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}
 	return errors.Join(l.listMoves(ctx, n), l.listDocuments(n), l.listRetention(n), l.listRecords(n))
 }
@@ -477,7 +494,7 @@ func (l *lister) listLater(ctx context.Context, last *overlay, between interim, 
 			return nil, err
 		}
 	}
-	return n, l.listLinksInOrder(between, read)
+	return n, l.listLinksInOrder(l.permissions[len(l.permissions)-1], between, read)
 }
 
 // readEach returns the record of each item's key, or nil where there is none.

@@ -249,7 +249,7 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 		return errors.New("it would undo a write here: keep the line to have it applied")
 	}
 	switch batch[0].Kind {
-	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindOrigin, kindKeepOut, kindDeparture, kindLeaver:
+	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindSpelling, kindOldName, kindOrigin, kindKeepOut, kindDeparture, kindLeaver:
 		return a.applyFacts(ctx, batch)
 	case kindMove:
 		return a.applyFeedMoves(ctx, batch)
@@ -292,6 +292,10 @@ func (a *applier) applyFacts(ctx context.Context, batch []restriction) error {
 }
 
 func (a *applier) applyRecords(ctx context.Context, batch []restriction) error {
+	batch, err := a.withoutStandingMembers(ctx, batch)
+	if err != nil {
+		return err
+	}
 	for _, of := range token.Stores {
 		ours, err := readEach(ctx, a, of, batch, restriction.recordKey)
 		w := operator.Write{Author: listAuthor, Entries: recordEntries(of, batch, ours)}

@@ -119,7 +119,7 @@ func (l *lister) listLink(n *news, d difference, ours, theirs keys.Fact) {
 	}
 	// Only one parent can bring the walls that are yet to come, and that is the later choice.
 	_, isEdited := n.edits.before[string(d.key)]
-	oursIsLater := d.ours != nil && (n.edits.clients[string(d.key)] || n.edits.isClosedByHand(d.key) || isEdited && n.isOutlasted)
+	oursIsLater := d.ours != nil && (n.edits.clients[string(d.key)] && !n.isOutdated(d.pair) || n.edits.isClosedByHand(d.key) || isEdited && n.isOutlasted)
 	if d.ours != nil {
 		l.addFact(kindRemove, d.key, d.ours.Value)
 	}
@@ -225,6 +225,8 @@ func factCommand(list []restriction, ours []*wire.Op) (*wire.PermissionCommand, 
 		return lateMovesCommand(list), nil
 	case kindDeparture, kindLeaver:
 		return departuresCommand(list)
+	case kindSpelling, kindOldName:
+		return namesCommand(list)
 	default:
 	}
 	req := &picketv1.WritePermissionsRequest{AllowUnknown: true, KeepWalls: true}

@@ -125,7 +125,7 @@ func (l *lister) listExpiries(n *news) error {
 // listLinksInOrder lists each change of a membership or a parent, in place of the lines that only compare the two ends.
 // They are applied in their order, once every wall is in place. So whatever leaves a group or a folder keeps the walls of
 // all that it has ever been inside, by the store's own rule.
-func (l *lister) listLinksInOrder(in interim, read recordReader) error {
+func (l *lister) listLinksInOrder(n *news, in interim, read recordReader) error {
 	var links []*wire.Op
 	for _, key := range slices.Sorted(maps.Keys(in[token.Permissions])) {
 		edits := l.edits[token.Permissions]
@@ -141,7 +141,7 @@ func (l *lister) listLinksInOrder(in interim, read recordReader) error {
 		}
 		for i, link := range batch {
 			listed := len(l.list)
-			l.listSteps(ours[i], in[token.Permissions][string(link.Key)])
+			l.listSteps(n, ours[i], in[token.Permissions][string(link.Key)])
 			relinked[string(link.Key)] = len(l.list) > listed
 		}
 	}
@@ -152,12 +152,13 @@ func (l *lister) listLinksInOrder(in interim, read recordReader) error {
 }
 
 // listSteps takes our record of a link, which may be nil, and its later values.
-func (l *lister) listSteps(now *wire.Op, values []interimValue) {
+func (l *lister) listSteps(n *news, now *wire.Op, values []interimValue) {
 	for _, v := range values {
 		was, _ := keys.ParseFact(v.op.Key, now.GetValue()) // the key has been parsed before
 		is, _ := keys.ParseFact(v.op.Key, v.op.Value)
 		if now != nil && (v.op.Deleted || !bytes.Equal(was.Target, is.Target)) {
 			l.add(restriction{Kind: kindRelink, Key: v.op.Key, Value: now.Value, Revision: v.revision}, "revoke %s", quoteRow(was))
+			l.listLeftByFeeds(n, v.op.Key, was)
 			now = nil
 		}
 		if now == nil && !v.op.Deleted {

@@ -134,6 +134,9 @@ func (s *site) listFrom(old *site) (l *lister, n *news) {
 				n.add(pair{key: []byte(key)})
 			}
 		}
+		for _, change := range *changesOf(old.archived, of) {
+			n.noteRewritten(change.Ops)
+		}
 		require.NoError(s.t, l.take(s.t.Context(), n))
 	}
 	require.NoError(s.t, l.finish(s.t.Context()))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/adapters/scim"
 	"larkmoor.example/picket/internal/gateway/lanes"
@@ -37,7 +38,7 @@ func (d directoryStore) Spellings(ctx context.Context, name string, mayWait bool
 		return nil, err
 	}
 	if mayWait {
-		err = d.svc.Gate.Serving(ctx) // so that the mirror has the names of the latest writes
+		err = d.svc.Gate.Serving(gate.ForSelecting(ctx)) // so that the mirror has the names of the latest writes, also on hold
 	}
 	return m.Spellings(ctx, name), cmp.Or(err, ctx.Err())
 }

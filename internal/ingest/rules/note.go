@@ -3,6 +3,7 @@ package rules
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/ingest/age"
@@ -88,6 +89,40 @@ func (n Note) Encode() ([]byte, error) {
 	return json.Marshal(n)
 }
 
+// An Order says how a restored cluster's last load of a source stands to the old cluster's.
+type Order int
+
+// Later is only for a whole load, since an addition says nothing of the rows that came before it.
+const (
+	Undecided Order = iota
+	Earlier
+	Later
+)
+
+// OrderNotes takes the two clusters' stored notes of a source.
+func OrderNotes(ours, theirs []byte) Order {
+	our, ourErr := ParseNote(ours)
+	their, theirErr := ParseNote(theirs)
+	if ourErr != nil || theirErr != nil {
+		return Undecided
+	}
+	return our.orderAfter(their)
+}
+
+// orderAfter goes by the files' content first, since a copy or a pipe has a later date than its original.
+func (n Note) orderAfter(other Note) Order {
+	isReplaced := func(digest age.Digest) bool { return other.Replaced[digest] != 0 }
+	switch {
+	case slices.Equal(n.Current, other.Current):
+		return Undecided
+	case n.Newest.Before(other.Newest), len(n.Current) > 0 && !slices.ContainsFunc(n.Current, func(d age.Digest) bool { return !isReplaced(d) }):
+		return Earlier
+	case n.Newest.After(other.Newest) && slices.Equal(n.Current, n.Whole) && !slices.ContainsFunc(n.Current, isReplaced):
+		return Later
+	}
+	return Undecided
+}
+
 // MergeNotes joins a restored cluster's stored note of a source with the old cluster's.
 func MergeNotes(ours, theirs []byte, now time.Time) ([]byte, error) {
 	merged, ourErr := ParseNote(ours)
@@ -96,6 +131,9 @@ func MergeNotes(ours, theirs []byte, now time.Time) ([]byte, error) {
 		return nil, err
 	}
 	merged, other = merged.Upgraded(false, now), other.Upgraded(false, now)
+	if merged.orderAfter(other) == Earlier { // its date may be only that of a copy
+		merged.Newest = time.Time{}
+	}
 	if !merged.Newest.After(other.Newest) {
 		merged, other = other, merged
 	}

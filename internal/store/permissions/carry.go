@@ -222,7 +222,7 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 			after.capClearance(original.allowedClearance())
 		}
 	case original.pin.GetClosed() && !original.present:
-		after.carryRevocation()
+		w.carryRevocationOf(original, after)
 	case original.wallsOnly:
 		w.carryWallsOnly(original, after)
 	case relation == keys.Parent:
@@ -264,7 +264,7 @@ func (w *writer) isGuessing(link linkKind) bool { return link != exactLink && !w
 // carryWallsOnly carries the pin of a walls-only link, and a parent itself. A membership's walls follow as any other's do.
 func (w *writer) carryWallsOnly(original, to *slot) {
 	if original.pin.GetClosed() {
-		to.carryRevocation()
+		w.carryRevocationOf(original, to)
 	}
 	if to.fact.Relation == keys.Parent && w.tree.check(to.fact.Name(), w.tree.folder(original.target)) == nil {
 		for _, placer := range original.others(keys.FolderSource) {

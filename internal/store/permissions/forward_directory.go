@@ -165,7 +165,7 @@ func (w *writer) carryRevokedMembers(name, group, source string) (changed bool) 
 		}
 		before := w.load(keys.FactKey(s.fact.Name(), keys.MemberOf, group))
 		after := before.clone()
-		if after.carryRevocation(); before.has(source) {
+		if w.carryRevocationOf(s, after); before.has(source) {
 			after.deferEdit(edit{source: source, present: true}, pinned) // a directory never sends a row again
 		}
 		changed = w.saveCarried(before, after, source) || changed

@@ -72,3 +72,21 @@ func (w *writer) applyInGap(change *picketv1.PermissionChange) (changed, isAppli
 	w.keepMembership(w.load(key), keys.ByHand) // which also brings the walls that loads have yet to give the group
 	return true, true
 }
+
+// carryRevocationOf is carryRevocation with the slot that was revoked. A catch-up repeats a feed's removal as a person's,
+// and marks that feed's request, so that the member is behind the group's walls if the feed asks again. The mark follows too.
+func (w *writer) carryRevocationOf(original, to *slot) {
+	to.carryRevocation()
+	if to.fact.Relation != keys.MemberOf || w.tx.Protocol() < wire.MendsProtocol {
+		return
+	}
+	for _, request := range original.pin.GetWishes() {
+		if !request.Restricts {
+			continue
+		}
+		if to.requestOf(request.Source) == nil {
+			to.deferEdit(edit{source: request.Source, present: true}, notSentSince)
+		}
+		to.requestOf(request.Source).Restricts = true
+	}
+}

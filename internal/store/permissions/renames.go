@@ -34,3 +34,15 @@ func (f Forward) WithoutGrants(value []byte) []byte {
 	}
 	return linkValue(kind)
 }
+
+// A Spelling says that a user whom the directory knows by Name has Other too.
+type Spelling struct{ Name, Other string }
+
+// Key is that of the link from the directory's name.
+func (s Spelling) Key() []byte { return indexKey(spellingPrefix, s.Name, s.Other) }
+
+// ParseSpelling reports false unless the record is such a link.
+func ParseSpelling(key, value []byte) (Spelling, bool) {
+	name, other, ok := parseIndexKey(spellingPrefix, key)
+	return Spelling{Name: name, Other: other}, ok && len(value) > 0
+}

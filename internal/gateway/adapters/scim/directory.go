@@ -244,6 +244,11 @@ func (s *step) moveMembers(groupID string, ids []string, wanted map[string]bool)
 	}
 	s.guardOnly(listKey(groupID))
 	s.closesNothing = !slices.ContainsFunc(ids, func(id string) bool { return !wanted[id] })
+	for _, id := range ids {
+		if !wanted[id] { // also without a record: a catch-up may have brought the membership of somebody who was deleted here
+			s.delete(memberKey(groupID, id))
+		}
+	}
 	for _, member := range members {
 		if member.id == groupID {
 			continue
@@ -256,7 +261,6 @@ func (s *step) moveMembers(groupID string, ids []string, wanted map[string]bool)
 			s.join(member.Names[0], group.Names[0])
 		} else {
 			delete(member.Groups, groupID)
-			s.delete(memberKey(groupID, member.id))
 			names, err := s.namesHeldBy(member)
 			if err != nil {
 				return err

@@ -60,8 +60,17 @@ func (s *step) nameUser(r *record, name string) error {
 		if isSameButForCase(old, name) {
 			r.Spelling = old
 		}
-		for _, group := range slices.Sorted(maps.Values(r.Groups)) {
-			s.join(name, group)
+		groups := slices.Sorted(maps.Values(r.Groups))
+		standIns, err := s.standIns(old, groups)
+		if err != nil {
+			return err
+		}
+		for _, group := range groups {
+			if standIns[group] {
+				s.joinForWalls(name, group)
+			} else {
+				s.join(name, group)
+			}
 			s.leave(old, group).Missing = true // or it would be forwarded to the new name
 		}
 	}
