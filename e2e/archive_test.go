@@ -550,21 +550,26 @@ func testArchiveAfterGoingBack(t *testing.T, isAway bool) {
 	}
 	if old.Start(old.All()...); isAway {
 		mustRun(t, "archive", "stop", "--dir", old.Dir) // or else it would wait for its archive, which may have a fence
+	} else {
+		awaitHeld(t, old, 0) // which fails at any answer before the hold
 	}
 	s.permit("-doc:memo viewer user:ana")
 	for _, id := range each(200, "filler%d") {
-		s.share("bo", doc(id, id))
+		s.permit("doc:" + id + " viewer user:bo")
+		require.NoError(t, errorOf(s.PutDocuments(s.ctx(), docs(doc(id, id)))))
 	}
 	if isAway {
 		require.NoError(t, os.Rename(a.dir+".unmounted", a.dir))
 	} else {
 		awaitWarning(t, old, "is ahead of the")
-		picketFails(t, "picket archive stop", a.start(old)...)
+		picketFails(t, "picket archive stop", "release", "--accept-gap", "--dir", old.Dir)
+		picketFails(t, "lost acknowledged writes", a.start(old)...)
 		drill, s := startSmallSite(t)
 		mustRun(t, a.restore(drill)...)
 		serveUnfenced(t, drill)
 		require.ElementsMatch(t, []string{"a lost wording", "a memo"}, s.texts("ana"), "the archive is as the lost writes left it")
 		mustRun(t, "archive", "stop", "--dir", old.Dir)
+		serveAgain(t, old)
 	}
 	require.Contains(t, mustRun(t, a.start(old)...), "starts anew")
 	old.Kill(old.All()...)

@@ -128,7 +128,7 @@ func (a Access) Seal(secret []byte) ([]byte, error) {
 
 // OpenSealed is Open for a sealed access, with whichever of the secrets fits.
 func OpenSealed(ctx context.Context, sealed []byte, secrets [][]byte) (*Archive, error) {
-	access, err := unseal(sealed, secrets)
+	access, err := Unseal(sealed, secrets)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func OpenSealed(ctx context.Context, sealed []byte, secrets [][]byte) (*Archive,
 // OpenSealedOrRenew is OpenSealed for a command, which may have newer credentials in its environment. The place stays as it is.
 func OpenSealedOrRenew(ctx context.Context, sealed []byte, secrets [][]byte) (*Archive, error) {
 	opened, err := OpenSealed(ctx, sealed, secrets)
-	access, _ := unseal(sealed, secrets) // its error is the first
+	access, _ := Unseal(sealed, secrets) // its error is the first
 	if err == nil || access.AccessKey == "" {
 		return opened, err
 	}
@@ -153,7 +153,8 @@ func OpenSealedOrRenew(ctx context.Context, sealed []byte, secrets [][]byte) (*A
 	return nil, err
 }
 
-func unseal(sealed []byte, secrets [][]byte) (a Access, _ error) {
+// Unseal undoes Seal, with whichever of the secrets fits.
+func Unseal(sealed []byte, secrets [][]byte) (a Access, _ error) {
 	var candidates []age.Identity
 	for _, secret := range secrets {
 		key, err := age.NewScryptIdentity(hex.EncodeToString(secret))

@@ -22,6 +22,8 @@ type Periods struct {
 type Settings struct {
 	Periods
 	URL string `json:"url"`
+	// Endpoint is that of an S3 server, since the same URL on another is another archive. Release 0.4.0 has it only in Access.
+	Endpoint string `json:"endpoint,omitempty"`
 	// Access is a sealed Access.
 	Access []byte `json:"access"`
 }

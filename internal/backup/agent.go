@@ -54,7 +54,7 @@ type Agent struct {
 	Instructed func()
 
 	lookout lookout
-	// beingTold has the URLs of the stopped archives that are being told so.
+	// beingTold has the keys of the stopped archives that are being told so.
 	beingTold sync.Map
 	// state is nil unless the cluster has an archive, or is a standby.
 	state           atomic.Pointer[agentState]
@@ -278,6 +278,10 @@ type archiving struct {
 	lastLook atomic.Pointer[time.Time]
 	// isShut says that both stores know of the fence, and refuse all that they must.
 	isShut atomic.Bool
+	// isCompared says that the stores have been compared with the archive, which comes before this gateway's first answer.
+	isCompared atomic.Bool
+	// testifiedOf is the last head that a later comparison has put a store on hold for.
+	testifiedOf *wire.ArchiveEntry
 	// yielded has when each request to yield was first seen.
 	yielded map[string]time.Time
 
@@ -326,10 +330,17 @@ func (a *archiving) round(ctx context.Context) error {
 		}
 		return err
 	}
-	if head.Writer == a.Name || a.mayTakeOver(a.heard) {
-		return a.ship(ctx)
+	if head.Writer != a.Name && !a.mayTakeOver(a.heard) {
+		return nil
 	}
-	return nil
+	err := a.ship(ctx)
+	if _, isAhead := errors.AsType[aheadError](err); isAhead && head != a.testifiedOf {
+		if failure := a.holdIfAhead(ctx, head); failure != nil {
+			return errors.Join(err, failure)
+		}
+		a.testifiedOf = head
+	}
+	return err
 }
 
 // look learns the log's head.
@@ -359,6 +370,9 @@ func (a *archiving) readHead(ctx context.Context) (*wire.ArchiveEntry, error) {
 	outcome := err
 	if err == nil && !token.SameOrigin(head.Cluster, a.cluster) && !a.isShut.Load() {
 		outcome = errFenced
+	} else if err == nil && !a.isCompared.Load() {
+		outcome = a.holdIfAhead(ctx, head)
+		a.isCompared.Store(outcome == nil)
 	}
 	a.lookout.noteLook(began, time.Now(), outcome)
 	return head, err

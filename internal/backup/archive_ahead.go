@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -12,7 +14,7 @@ import (
 )
 
 // An archive is ahead of a store that has gone back, or that runs from a copy of its disks. It may then have the only
-// copy of some writes, so only the operator can have its log start anew.
+// copy of some writes, so only the operator can have its log start anew, and meanwhile the store is on hold.
 
 // An aheadError names a store that an archive is ahead of.
 type aheadError struct{ of token.Store }
@@ -25,28 +27,62 @@ func (e aheadError) Error() string {
 // checkNotAhead returns an aheadError unless each store still has the last change that the archive has of it.
 // While a store has the same history id, it must also have passed the head's revision with no other change.
 func checkNotAhead(ctx context.Context, s *operator.Session, head *wire.ArchiveEntry) error {
+	for _, of := range token.Stores {
+		if err := checkStoreNotAhead(ctx, s, head, of); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkStoreNotAhead(ctx context.Context, s *operator.Session, head *wire.ArchiveEntry, of token.Store) error {
 	if len(head.LastChanges) < len(token.Stores) {
 		return nil
 	}
+	now, err := s.Fence(ctx, of)
+	if err != nil {
+		return err
+	}
+	end, last := pairOf(head.Pair)[of], head.LastChanges[of]
+	if !token.SameOrigin(end.History, now.History) { // the entry is of the cluster that this one was restored from
+		return nil
+	}
+	if end.History != now.History {
+		end = token.Point{History: now.History, Revision: last.Revision}
+	}
+	if now.Revision < end.Revision {
+		return aheadError{of}
+	}
+	return checkLastChange(ctx, s, of, last, end)
+}
+
+// holdIfAhead is checkNotAhead for a gateway, which is then the archive's witness: it names the archive's last write to
+// each store that lacks that, and so puts it on hold. It returns nil once that is done, as it does if nothing is lost.
+func (a *archiving) holdIfAhead(ctx context.Context, head *wire.ArchiveEntry) error {
 	for _, of := range token.Stores {
-		now, err := s.Fence(ctx, of)
+		err := checkStoreNotAhead(ctx, a.Session, head, of)
+		if _, isAhead := errors.AsType[aheadError](err); isAhead {
+			err = a.testify(ctx, of, pairOf(head.Pair)[of])
+		}
 		if err != nil {
 			return err
 		}
-		end, last := pairOf(head.Pair)[of], head.LastChanges[of]
-		if !token.SameOrigin(end.History, now.History) { // the entry is of the cluster that this one was restored from
-			continue
-		}
-		if end.History != now.History {
-			end = token.Point{History: now.History, Revision: last.Revision}
-		}
-		if now.Revision < end.Revision {
-			return aheadError{of}
-		}
-		if err := checkLastChange(ctx, s, of, last, end); err != nil {
-			return err
-		}
 	}
+	return nil
+}
+
+// testify changes nothing if the store has already been put on hold for the loss of that point's history.
+func (a *archiving) testify(ctx context.Context, of token.Store, lost token.Point) error {
+	now, err := a.Fence(ctx, of)
+	if err != nil {
+		return err
+	}
+	// A copy of a store uses the same revisions and terms, so the point is given a term that none has.
+	witnessed := &wire.Point{History: lost.History, Revision: max(lost.Revision, now.Revision), Term: math.MaxUint64}
+	if err := operator.Retry(ctx, func() error { return a.Stores[of].Confirm(ctx, witnessed) }); err != nil {
+		return err
+	}
+	a.lookout.noteWentBack(time.Now())
 	return nil
 }
 

@@ -87,14 +87,21 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		return err
 	}
 	settings, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey)
-	wasStopped := settings == nil
-	if settings = cmp.Or(settings, &archive.Settings{URL: location.URL}); err != nil || settings.URL != location.URL {
-		return cmp.Or(err, fmt.Errorf("the cluster has an archive at %s: run picket archive stop first", settings.URL))
-	}
-	log, err := openOrCreate(ctx, s, location, keyFile)
 	if err != nil {
 		return err
 	}
+	wasStopped := settings == nil
+	var log archiveLog
+	if wasStopped {
+		log, err = openOrCreate(ctx, s, location, keyFile)
+	} else {
+		log, err = reopen(ctx, s, settings, location, keyFile)
+	}
+	if err != nil {
+		return err
+	}
+	settings = cmp.Or(settings, &archive.Settings{URL: location.URL})
+	settings.Endpoint = location.Endpoint
 	if err := log.clearCluster(ctx, s, at.History); err != nil {
 		return err
 	}
@@ -111,7 +118,11 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		return err
 	}
 	entries := []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveKey, settings), trailArchiveEntry(log.ID, settings.Access)}
-	entries = append(entries, deletion(untoldKey(settings)).Entries...)
+	told, err := log.untoldEntries(ctx, s)
+	if err != nil {
+		return err
+	}
+	entries = append(entries, told...)
 	if at, err = s.Write(ctx, token.Versions, operator.Write{Entries: entries}); err != nil {
 		return err
 	}
@@ -134,6 +145,37 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 // trailArchiveEntry has audit questions read an archive from now on, also once nothing more is added to it.
 func trailArchiveEntry(id string, sealed []byte) *wire.RawWrite_Entry {
 	return &wire.RawWrite_Entry{Key: keys.Under(keys.TrailArchivesPrefix, id), Value: sealed}
+}
+
+// reopen refuses any archive but the one that the cluster keeps. Only picket archive stop leaves word in that one, without
+// which a release from it would report a fence that nobody looks for.
+func reopen(ctx context.Context, s *operator.Session, kept *archive.Settings, location archive.Location, keyFile string) (archiveLog, error) {
+	secrets, _, err := s.Secrets(ctx)
+	if err != nil {
+		return archiveLog{}, err
+	}
+	access, _ := archive.Unseal(kept.Access, secrets) // if that secret is lost, the settings say less
+	endpoint := cmp.Or(access.Endpoint, kept.Endpoint, location.Endpoint)
+	refuse := func(detail string) (archiveLog, error) {
+		return archiveLog{}, fmt.Errorf("the cluster has an archive at %s%s: run picket archive stop first", kept.URL, detail)
+	}
+	switch {
+	case kept.URL != location.URL:
+		return refuse("")
+	case endpoint != location.Endpoint:
+		return refuse(fmt.Sprintf(" on %s, and this environment names %s", endpoint, location.Endpoint))
+	}
+	const isGone = ", which is not what is there now. Put it back. To give it up instead"
+	if isEmpty, err := location.IsEmpty(ctx); err != nil {
+		return archiveLog{}, err
+	} else if isEmpty {
+		return refuse(isGone)
+	}
+	log, err := openOrCreate(ctx, s, location, keyFile)
+	if err == nil && access.ID != "" && access.ID != log.ID {
+		return refuse(isGone)
+	}
+	return log, err
 }
 
 // openOrCreate makes a key only for an archive that it makes too.

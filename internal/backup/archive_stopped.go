@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,7 +24,28 @@ const (
 )
 
 func untoldKey(settings *archive.Settings) []byte {
-	return keys.Under(keys.ArchiveUntoldPrefix, settings.URL)
+	return keys.Under(keys.ArchiveUntoldPrefix, settings.URL+settings.Endpoint)
+}
+
+// untoldEntries returns the deletions of the records by which the gateways would tell an archive of a stop that is now undone.
+// Another server's archive with the same URL must still be told.
+func (l archiveLog) untoldEntries(ctx context.Context, s *operator.Session) (entries []*wire.RawWrite_Entry, _ error) {
+	secrets, _, err := s.Secrets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.Under(keys.ArchiveUntoldPrefix, l.URL)}})
+	for key, value := range found.Values {
+		var stopped archive.Settings
+		if json.Unmarshal(value, &stopped) != nil || stopped.URL != l.URL {
+			continue
+		}
+		access, _ := archive.Unseal(stopped.Access, secrets) // one that can't be opened can't be told either
+		if cmp.Or(access.Endpoint, l.Endpoint) == l.Endpoint {
+			entries = append(entries, deletion([]byte(key)).Entries...)
+		}
+	}
+	return entries, err
 }
 
 // tellOfStop leaves the mark. A cluster that was released before it was there has taken this one for fenced, so then
@@ -44,7 +66,7 @@ func tellOfStop(ctx context.Context, s *operator.Session, author string, setting
 	}
 	if kept, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey); err != nil {
 		return err
-	} else if kept != nil && kept.URL == settings.URL { // it has been started again meanwhile
+	} else if kept != nil && kept.URL == log.URL && cmp.Or(kept.Endpoint, log.Endpoint) == log.Endpoint { // it has been started again meanwhile
 		return log.unmarkStopped(ctx, at.History)
 	}
 	head, err := log.end(ctx, nil)
@@ -88,10 +110,10 @@ func (a *Agent) startTelling(ctx context.Context, settings *archive.Settings) <-
 	telling, done := context.WithTimeout(ctx, lookPatience)
 	go func() { // a lost mount may hang
 		defer done()
-		if _, isBusy := a.beingTold.LoadOrStore(settings.URL, true); isBusy {
+		if _, isBusy := a.beingTold.LoadOrStore(string(untoldKey(settings)), true); isBusy {
 			return
 		}
-		defer a.beingTold.Delete(settings.URL)
+		defer a.beingTold.Delete(string(untoldKey(settings)))
 		s := operator.NewSession(a.Cluster, a.Keys, io.Discard)
 		defer s.Close()
 		_ = tellOfStop(ctx, s, a.Name, settings) // the record stays, so it is tried again

@@ -55,7 +55,7 @@ func (c *catchUp) eachDifference(ctx context.Context, old *survivor, take func(e
 		e := entry{key: p.key, value: p.theirs.GetValue(), deleted: p.theirs == nil, mayReplace: true}
 		switch theirs, ours := recordOf(e), recordOf(entry{key: p.key, value: p.ours.GetValue()}); {
 		case old.of == token.Permissions:
-			if p.ours != nil && credential.IsRecord(p.key) { // it may be one that was made here before the restore
+			if p.ours != nil && credential.IsKeyRecord(p.key) { // it may be one that was made here before the restore
 				e.value, err = credential.Narrow(p.key, p.ours.Value, e.value)
 				e.deleted = len(e.value) == 0
 			}

@@ -130,6 +130,7 @@ func finishRelease(ctx context.Context, s *operator.Session, restored []gap, lif
 		if err := lift(); err != nil {
 			return err
 		}
+		sayIfSignInIsOff(ctx, s)
 		noteRelease(ctx, s, time.Now())
 		if err := markWhatIsDue(ctx, s); err != nil { // a finalize has left that to this command, if it met a fence or ran beside it
 			return fmt.Errorf("the cluster serves, but what is untraced is not all marked, so run picket upgrade finalize: %w", err)

@@ -111,6 +111,7 @@ var keyKinds = []struct {
 	{"UnsettledKey", token.Permissions, keys.UnsettledKey, fate{true, "listUnsettled"}},
 	{"ClosedHerePrefix", token.Permissions, keys.ClosedHerePrefix, clustersOwn},
 	{"EndedAdminKeysPrefix", token.Permissions, keys.EndedAdminKeysPrefix, asRecord},
+	{"TheirSignInKey", token.Permissions, keys.TheirSignInKey, clustersOwn},
 	{"AdminKeysKey", token.Permissions, keys.AdminKeysKey, clustersOwn},
 	{"RetentionKey", token.Versions, keys.RetentionKey, clustersOwn},
 	{"RestoredKey", token.Permissions, keys.RestoredKey, clustersOwn},

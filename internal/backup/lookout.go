@@ -14,6 +14,7 @@ import (
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/store/feed"
 )
 
 const (
@@ -44,6 +45,8 @@ type lookout struct {
 	unproven bool
 	// The store has answered without a break from heardSince to heardAt.
 	heardSince, heardAt time.Time
+	// wentBackAt is when a store was known to be on hold for writes that only the archive has. An earlier call may have missed that.
+	wentBackAt time.Time
 }
 
 // isBefore goes by both clocks. The monotonic one stands still with a suspended machine, and the other can be set back.
@@ -122,6 +125,22 @@ func (l *lookout) noteStore(asked, now time.Time, isVouched bool) bool {
 	return l.fence == nil
 }
 
+func (l *lookout) noteWentBack(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wentBackAt = now
+}
+
+// checkSince refuses a call that may have taken its snapshot before the hold.
+func (l *lookout) checkSince(arrived time.Time) error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if arrived.Before(l.wentBackAt) {
+		return feed.ErrWentBack
+	}
+	return nil
+}
+
 func (l *lookout) check(now time.Time) error {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -137,12 +156,12 @@ func (l *lookout) check(now time.Time) error {
 }
 
 // MayAnswer returns an error if the gateway must answer no read and acknowledge no write, since the archive has
-// fenced the cluster or may have. It waits for a look that is under way.
-func (a *Agent) MayAnswer(ctx context.Context) error {
+// fenced the cluster or may have. It waits for a look that is under way. arrived is when the call came.
+func (a *Agent) MayAnswer(ctx context.Context, arrived time.Time) error {
 	for began := time.Now(); ; {
 		switch err := a.lookout.check(time.Now()); {
 		case err == nil:
-			return nil
+			return a.lookout.checkSince(arrived)
 		case !errors.Is(err, errYetToLook):
 			return refusal.Unavailable(refusal.Held, "%v", err)
 		case time.Since(began) > clearFor || !clock.Sleep(ctx, shipEvery/100):

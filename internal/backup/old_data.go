@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"larkmoor.example/picket/internal/admin/upgrade"
 	"larkmoor.example/picket/internal/base/clock"
@@ -38,7 +39,7 @@ func (a *Agent) raiseOldData(ctx context.Context) {
 // mayKeepArchive takes the lack of a clearance to mean that there is none.
 func (a *Agent) awaitClearance(ctx context.Context, s *operator.Session) error {
 	for {
-		if err := a.MayAnswer(ctx); err != nil {
+		if err := a.MayAnswer(ctx, time.Now()); err != nil {
 			return err
 		}
 		if closed, err := readRecord(ctx, s, token.Permissions, keys.RestoringKey); err != nil || isShut(closed) {

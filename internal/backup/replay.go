@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -14,6 +15,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -134,6 +136,13 @@ func (p *replay) writePermissions(ctx context.Context, batch []entry) error {
 	w := operator.Write{Bulk: true}
 	for _, e := range batch {
 		switch bucket := keys.BucketOf(e.key); {
+		case bytes.Equal(e.key, credential.SignInRecord):
+			entries, err := p.signInEntries(ctx, e)
+			if err != nil {
+				return err
+			}
+			w.Entries = append(w.Entries, entries...)
+			continue
 		case bucket == keys.Control && slices.Contains(p.own, string(keys.Name(e.key))):
 			continue
 		case bucket.HoldsFacts() && e.mayReplace && !e.deleted: // followers count facts by their ops

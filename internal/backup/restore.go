@@ -223,8 +223,12 @@ func (r *restore) closeGates(ctx context.Context) error {
 	if err := r.closeVersionGate(ctx); err != nil {
 		return err
 	}
-	entries := slices.Concat(swap(keys.HoldKey, "", string(r.gate)), swap(keys.RestoringKey, "", string(r.gate)))
-	_, err := write(ctx, r.Session, token.Permissions, operator.Write{Entries: entries, IfEmpty: true})
+	signIn, err := r.noteOwnSignIn(ctx)
+	if err != nil {
+		return err
+	}
+	entries := slices.Concat(swap(keys.HoldKey, "", string(r.gate)), swap(keys.RestoringKey, "", string(r.gate)), signIn)
+	_, err = write(ctx, r.Session, token.Permissions, operator.Write{Entries: entries, IfEmpty: true})
 	return err
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -134,7 +135,7 @@ func (s *site) listFrom(old *site) (l *lister, n *news) {
 				n.add(pair{key: []byte(key)})
 			}
 		}
-		for _, change := range *changesOf(old.archived, of) {
+		for _, change := range *changesOf(cmp.Or(old.archived, &wire.ArchivePart{}), of) {
 			n.noteRewritten(change.Ops)
 		}
 		require.NoError(s.t, l.take(s.t.Context(), n))

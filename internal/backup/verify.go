@@ -66,7 +66,7 @@ func belongs(s token.Store, key []byte) bool {
 	}
 	own := [][]byte{
 		keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.RetractionTraceKey, keys.ArchiveClearedKey,
-		keys.DifferedKey,
+		keys.DifferedKey, keys.TheirSignInKey,
 	}
 	return !hasAnyPrefix(key, keys.ClosedHerePrefix, keys.UnprovenPrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
 }

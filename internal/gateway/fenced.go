@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,11 +17,12 @@ import (
 // ready, since the call may have waited for stores that were down.
 func (g *gateway) unlessFenced(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		arrived := time.Now()
 		resp, err := next(ctx, req)
 		if connect.CodeOf(err) == connect.CodeUnavailable || calls.Of(req.Spec().Procedure).Is(calls.Diagnoses) {
 			return resp, err
 		}
-		if fenced := g.CheckUnfenced(ctx); fenced != nil {
+		if fenced := g.CheckUnfencedSince(ctx, arrived); fenced != nil {
 			return nil, fenced
 		}
 		return resp, err

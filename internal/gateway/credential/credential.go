@@ -154,7 +154,8 @@ const (
 	keyPrefix    = "key/"
 )
 
-var signInRecord = keys.Control.Key("sign-in")
+// SignInRecord is the key of the settings of sign-in.
+var SignInRecord = keys.Control.Key("sign-in")
 
 func keyRecord(name string) []byte { return keys.Control.Key(keyPrefix + name) }
 

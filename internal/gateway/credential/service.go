@@ -221,7 +221,7 @@ func (s *Service) saveFor(
 
 // ListKeys lists the keys by name.
 func (s *Service) ListKeys(ctx context.Context, _ *picketv1.ListKeysRequest) (*picketv1.ListKeysResponse, error) {
-	ops, err := s.get(ctx, &wire.GetRequest{Keys: [][]byte{signInRecord}, Prefixes: [][]byte{keyRecord("")}})
+	ops, err := s.get(ctx, &wire.GetRequest{Keys: [][]byte{SignInRecord}, Prefixes: [][]byte{keyRecord("")}})
 	resp := &picketv1.ListKeysResponse{}
 	for _, op := range ops {
 		if name, isKey := strings.CutPrefix(string(keys.Name(op.Key)), keyPrefix); isKey {

@@ -20,7 +20,7 @@ import (
 
 // SetSignIn tries the provider first, so that a mistyped issuer locks nobody out.
 func (s *Service) SetSignIn(ctx context.Context, req *picketv1.SetSignInRequest) (_ *picketv1.SetSignInResponse, err error) {
-	entry := &wire.RawWrite_Entry{Key: signInRecord, Delete: req.SignIn == nil}
+	entry := &wire.RawWrite_Entry{Key: SignInRecord, Delete: req.SignIn == nil}
 	if settings := req.SignIn; settings != nil {
 		settings.UserClaim = cmp.Or(settings.UserClaim, "sub")
 		if err := checkSignIn(settings); err != nil {

@@ -98,7 +98,7 @@ func (s *staffDoor) user(ctx context.Context, stored []byte, jwt, ownResource st
 
 // openStaff refuses a token only by fresh settings, since they may just have changed.
 func (d *Authenticator) openStaff(ctx context.Context, jwt string) (*Caller, error) {
-	recent, err := d.records.Control(ctx, signInRecord)
+	recent, err := d.records.Control(ctx, SignInRecord)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (d *Authenticator) openStaff(ctx context.Context, jwt string) (*Caller, err
 	if err := d.records.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	fresh, err := d.records.Control(ctx, signInRecord)
+	fresh, err := d.records.Control(ctx, SignInRecord)
 	if err != nil || bytes.Equal(fresh, recent) {
 		return nil, cmp.Or(err, refused)
 	}
@@ -129,20 +129,20 @@ func (d *Authenticator) verify(ctx context.Context, jwt string, settings []byte)
 	}
 	return &Caller{
 		Name: "staff:" + user, Scopes: []string{Search}, User: user, Application: issued.application,
-		byIDToken: issued.isIDToken, record: signInRecord, value: settings,
+		byIDToken: issued.isIDToken, record: SignInRecord, value: settings,
 	}, nil
 }
 
 // SignIn returns recent sign-in settings, which are empty if there are none.
 func (d *Authenticator) SignIn(ctx context.Context) (*picketv1.SignIn, error) {
-	stored, err := d.records.Control(ctx, signInRecord)
+	stored, err := d.records.Control(ctx, SignInRecord)
 	settings := &picketv1.SignIn{}
 	return settings, cmp.Or(err, settings.UnmarshalVT(stored))
 }
 
 // Login returns how staff sign in from a browser.
 func (d *Authenticator) Login(ctx context.Context) (Login, error) {
-	stored, err := d.records.Control(ctx, signInRecord)
+	stored, err := d.records.Control(ctx, SignInRecord)
 	if err != nil || stored == nil {
 		return Login{}, cmp.Or(err, errNoSignIn())
 	}

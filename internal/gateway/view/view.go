@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -42,7 +43,7 @@ type Config struct {
 	// ArchiveKnown, if set, is closed once the gateway knows whether the cluster keeps an archive.
 	ArchiveKnown <-chan struct{}
 	// MayAnswer, if set, returns an error while that archive may have fenced the cluster.
-	MayAnswer func(context.Context) error
+	MayAnswer func(_ context.Context, arrived time.Time) error
 	// OnStart, if set, is given the check behind /readyz, and what to call before an orderly stop.
 	OnStart func(isReady func() bool, giveNotice func())
 	// Stores is indexed by token.Store.
@@ -89,11 +90,14 @@ func (v *View) WatchIndexLag(ctx context.Context) {
 }
 
 // CheckUnfenced returns an error while the cluster's archive may have fenced it.
-func (v *View) CheckUnfenced(ctx context.Context) error {
+func (v *View) CheckUnfenced(ctx context.Context) error { return v.CheckUnfencedSince(ctx, time.Now()) }
+
+// CheckUnfencedSince also refuses a call that arrived before the archive put a store on hold.
+func (v *View) CheckUnfencedSince(ctx context.Context, arrived time.Time) error {
 	if v.MayAnswer == nil {
 		return nil
 	}
-	return v.MayAnswer(ctx)
+	return v.MayAnswer(ctx, arrived)
 }
 
 // sealsExpanded reports whether every node can read content whose seals are of its expanded text.

@@ -4,7 +4,7 @@ package keys
 var (
 	// ArchiveKey says which archive the cluster writes to.
 	ArchiveKey = Control.Key("archive 1")
-	// ArchiveUntoldPrefix and a URL hold the settings of an archive that the cluster has stopped keeping, until that has been told so.
+	// ArchiveUntoldPrefix and a URL, with any endpoint, hold the settings of an archive that the cluster has stopped keeping, until that has been told so.
 	ArchiveUntoldPrefix = Control.Key("archive-untold 1/")
 	// ArchiveSourceKey says which archive the cluster is restored from, and how far. It exists until the release.
 	ArchiveSourceKey = Control.Key("archive-source 1")

@@ -53,3 +53,6 @@ var ClosedHerePrefix = Derived.Key("Closed/")
 // HoldsData reports whether a key in the bucket shows that a store has been used.
 // The buckets after Seen only describe the records of earlier ones.
 func (b Bucket) HoldsData() bool { return b <= Seen && b != Control }
+
+// TheirSignInKey exists in the permission store of a restored cluster that had its own settings of sign-in. It has the old cluster's.
+var TheirSignInKey = Control.Key("their sign-in")
