@@ -12,6 +12,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/operator"
@@ -78,9 +79,31 @@ func TestAReplacedAdminKeyStaysReplacedWhenStoresGoBack(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatMissedASecretTakesItFromTheDeposit(t *testing.T) {
+	c, s := start(t, onOwnHosts)
+	s.share("ana", doc("kept", "wind"))
+	c.Stop("gateway-1")
+	picket(t, "rotate", "secret", "--dir", c.Dir)
+	config, err := cluster.Load(c.Dir)
+	require.NoError(t, err)
+	secrets, err := config.GatewaySecrets()
+	require.NoError(t, err)
+	rig.Eventually(t, "the secret is deposited", func() bool {
+		deposit, err := cluster.Deposit{DataDir: c.ByRole(cluster.Permissions)[0].DataDir}.Read()
+		return err == nil && len(deposit.Secrets) == len(secrets)
+	})
+	c.Kill("gateway-0")
+	c.Start("gateway-1")
+	require.NotNil(t, open(t, c, 1).get("ana", "kept"))
+}
+
 func TestAGatewayThatMissedASecretTakesRestrictions(t *testing.T) {
 	c, s := start(t, onOwnHosts)
 	s.share("ana", doc("revoked", "flood"), doc("retracted", "hail"), doc("kept", "wind"))
+	for _, replica := range c.ByRole(cluster.Permissions) {
+		deposit := filepath.Join(replica.DataDir, "gateway-keys-1")
+		rig.Eventually(t, "no secret can be deposited", func() bool { return os.RemoveAll(deposit) == nil && os.Mkdir(deposit, 0o700) == nil })
+	}
 	c.Stop("gateway-1")
 	picket(t, "rotate", "secret", "--dir", c.Dir)
 	c.Kill("gateway-0")

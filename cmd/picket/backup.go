@@ -64,10 +64,11 @@ embedded again. An interrupted restore goes on when it is run again.`,
 		if archive.IsURL(args[0]) {
 			return backup.RestoreArchive(ctx, s, args[0], keyFile, options)
 		}
-		return backup.Restore(ctx, s, args[0], options.AllowMissingVectors)
+		return backup.Restore(ctx, s, args[0], options.VectorOptions)
 	})
 	cmd.Flags().BoolVar(&options.AllowMissingVectors, "allow-missing-vectors", false,
 		"with another embedding: also restore the documents that can't be embedded again, or give up a model for the built-in embedding")
+	cmd.Flags().BoolVar(&options.EmbedAgain, "embed-again", false, "embed the text again, since the endpoint serves another model under the same name")
 	cmd.Flags().StringVar(&keyFile, "key-file", "", "the `FILE` with the archive's key")
 	cmd.Flags().BoolVar(&options.Standby, "standby", false, "have the gateways go on restoring the archive until picket release")
 	cmd.Flags().StringVar(&to, "to", "",

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,7 +72,8 @@ type agentState struct {
 	owed    int
 	problem error
 	// isUnread says that this gateway has yet to read the archive, so that completeUntil is only when it began to try.
-	isUnread bool
+	isUnread  bool
+	isStandby bool
 }
 
 func (a *Agent) unreadState(subject string) *agentState {
@@ -144,6 +146,16 @@ func (a *Agent) Status() *wire.NodeStatus {
 		warn(" is overdue for a snapshot, or for deleting old ones: %s", refusal.Message(err))
 	}
 	return status
+}
+
+// AsStandby returns what to add to the status of a gateway that a standby's hold alone keeps from being ready, if that standby
+// keeps up. Nothing is wrong with such a gateway, so a rolling restart may go on. Its /readyz still keeps clients away.
+func (a *Agent) AsStandby(own *wire.NodeStatus) *wire.NodeStatus {
+	state := a.state.Load()
+	if state == nil || !state.isStandby || state.problem != nil || a.lag() > lagWarning || !strings.Contains(own.Problem, standbyHold) {
+		return &wire.NodeStatus{}
+	}
+	return &wire.NodeStatus{Ready: true, Problem: "it is a standby's, and serves nothing until picket release"}
 }
 
 // Run works until ctx ends. It starts its work again whenever its instructions change.

@@ -30,7 +30,7 @@ type ArchiveOptions struct {
 	// To, if set, is the time to restore.
 	To                    time.Time `json:"to,omitzero"`
 	DropLaterRestrictions bool      `json:"drop_later_restrictions,omitempty"`
-	AllowMissingVectors   bool      `json:"allow_missing_vectors,omitempty"`
+	VectorOptions
 }
 
 // A source is the archive that a cluster is restored from, and how far that has got. It is kept under keys.ArchiveSourceKey.
@@ -93,7 +93,7 @@ func (m *Manifest) pair() (pair token.Pair) {
 
 // replaying runs work behind the gates of a cluster that has a hold.
 func (src *source) replaying(ctx context.Context, s *operator.Session, hold string, work func(*replay) error) error {
-	return withReplay(ctx, s, hold, string(unfinished(src.Manifest)), src.Manifest.Versions.Records, func(p *replay) error {
+	return withReplay(ctx, s, hold, string(unfinished(src.Manifest)), src.Manifest, func(p *replay) error {
 		// Whoever had the gates may have got further.
 		latest, err := readSource(ctx, s)
 		if err != nil {
@@ -118,6 +118,9 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 	}
 	if err != nil {
 		return err
+	}
+	if options.EmbedAgain && !src.Manifest.EmbedAgain {
+		return fmt.Errorf("%w, and this one has been given the archive's own vectors", errNotNew)
 	}
 	r := &restore{Session: s, manifest: src.Manifest, gate: unfinished(src.Manifest)}
 	if err := r.checkCluster(ctx); err != nil {
@@ -149,7 +152,7 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 	if !src.Manifest.isDated() {
 		s.Say("An earlier release gave the archive that date. If a clock was ahead then, the archive ends sooner.")
 	}
-	return sayLacking(ctx, s)
+	return errors.Join(sayLacking(ctx, s), checkSameModel(ctx, s, src.Manifest))
 }
 
 // repeat is for a restore that has finished. It may give up the later restrictions, as long as none has been listed.
@@ -217,6 +220,7 @@ func newSource(ctx context.Context, s *operator.Session, log archiveLog, options
 			return nil, err
 		}
 		src.Manifest.Archive, src.Manifest.Undated = log.ID, isUndated(snapshot)
+		src.Manifest.EmbedAgain = options.EmbedAgain
 		src.Manifest.moveTo(pairOf(snapshot.Pair), snapshot.CompleteUntil)
 		if err := newReembedder(s, src.Manifest, options.AllowMissingVectors).refuseBuiltIn(src.Manifest.Embedding.WithDefaults()); err != nil {
 			return nil, err

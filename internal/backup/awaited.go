@@ -63,7 +63,15 @@ func withAwaited(ctx context.Context, s *operator.Session, options ReleaseOption
 			"Run the loads that bring what they name, and release again. If that has another name or version here, restrict it by that.\n"+
 			"Once nothing that they were meant for can be served, pass --drop-unmatched", strings.Join(unmatched, "\n  "))
 	}
-	for _, line := range unmatched {
+	copies, err := readUnrestrictedCopies(ctx, s)
+	if err != nil {
+		return err
+	}
+	if len(copies) > 0 && !options.DropUnmatched {
+		return fmt.Errorf("the cluster stays on hold, since restrictions may have missed copies that the old cluster would have given them to:\n  %s\n"+
+			"picket explain --traces shows a file's sentences. For those that came earlier, pass --drop-unmatched", strings.Join(copies, "\n  "))
+	}
+	for _, line := range slices.Concat(unmatched, copies) {
 		s.Say("Not waited for: %s", line)
 	}
 	if err := lift(); err != nil {

@@ -174,7 +174,7 @@ func (o *origin) replayIfUntouched(ctx context.Context, s *operator.Session, why
 	if err != nil || whyNot != "" {
 		return whyNot, err
 	}
-	err = withReplay(ctx, s, hold, why, o.Backup.Versions.Records, func(p *replay) (err error) {
+	err = withReplay(ctx, s, hold, why, o.Backup, func(p *replay) (err error) {
 		if !o.Replaying {
 			if whyNot, err = o.whyNoReplay(ctx, s); err != nil { // a write may have come just before the gates closed
 				return err

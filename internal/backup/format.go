@@ -63,6 +63,8 @@ type Manifest struct {
 	Archive string `json:"archive,omitempty"`
 	// Undated says that one clock alone gave an archive's Taken, which may so be too late.
 	Undated bool `json:"undated,omitempty"`
+	// EmbedAgain is only in a restored cluster's copy. It says that the vectors are of another model, whatever that was called.
+	EmbedAgain bool `json:"embed_again,omitempty"`
 	// SHA256 is that of all the rest, as compact JSON.
 	SHA256 string `json:"sha256,omitempty"`
 }

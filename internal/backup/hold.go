@@ -20,12 +20,20 @@ import (
 
 // The hold's value is shown to those who are refused.
 
+// standbyHold begins the hold of a cluster that an archive is on its way into.
+const standbyHold = "it is a standby, or a restore is unfinished"
+
+// unfinished also keeps an interrupted restore from going on with vectors of another model.
 func unfinished(m *Manifest) gate {
-	if m.Archive != "" {
-		return gate(fmt.Sprintf("it is a standby, or a restore is unfinished (archive %.8s)", m.Archive))
+	flags := ""
+	if m.EmbedAgain {
+		flags = ", with --embed-again"
 	}
-	return gate(fmt.Sprintf("a restore is unfinished (backup %.8s%.8s of %s)",
-		m.Permissions.SHA256, m.Versions.SHA256, m.Taken.Format(time.RFC3339)))
+	if m.Archive != "" {
+		return gate(fmt.Sprintf("%s (archive %.8s%s)", standbyHold, m.Archive, flags))
+	}
+	return gate(fmt.Sprintf("a restore is unfinished (backup %.8s%.8s of %s%s)",
+		m.Permissions.SHA256, m.Versions.SHA256, m.Taken.Format(time.RFC3339), flags))
 }
 
 func restoredHold(m *Manifest) string {

@@ -209,6 +209,10 @@ func isKeptByOwner(head *wire.ArchiveEntry, stopped []string) bool {
 
 // explainGap says what --accept-gap would affirm, and what a standby needs before the gap can be closed.
 func (p *promotion) explainGap() {
+	if p.options.NoFence {
+		p.Say("For a drill, pass --accept-gap too, and let no client use this cluster: it lacks whatever the live one restricts from now on.")
+		return
+	}
 	p.Say("Pass --accept-gap only once the old cluster is off: one that can't reach the archive never sees the fence, and serves on. " +
 		"If it still runs, picket archive hand-over there leaves no gap.")
 	if p.src.Standby {

@@ -15,11 +15,13 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/embed/endpoint"
 )
 
 const (
@@ -27,7 +29,8 @@ const (
 	// restore has paid in vain for that many at most, or for one document, in each of its writers.
 	embedBatch = 256
 	// embedTimeout is longer than a gateway waits for the endpoint.
-	embedTimeout = 5 * time.Minute
+	embedTimeout      = 5 * time.Minute
+	modelCheckTimeout = 15 * time.Second
 )
 
 // A reembedder replaces the vectors of a backup that was made with another embedding.
@@ -50,10 +53,34 @@ type reembedder struct {
 // newReembedder returns nil if the cluster has the backup's embedding.
 func newReembedder(s *operator.Session, m *Manifest, allowMissing bool) *reembedder {
 	to := s.Cluster.Config().Settings.Embedding
-	if m.Embedding.WithDefaults() == to.Space {
+	if m.Embedding.WithDefaults() == to.Space && !m.EmbedAgain {
 		return nil
 	}
 	return &reembedder{Session: s, to: to, allowMissing: allowMissing}
+}
+
+// isOfModel reports whether a record of the permission store holds only for the model that made the backup's vectors.
+func isOfModel(key []byte) bool {
+	return hasAnyPrefix(key, keys.ModelKey(""), keys.MinSimilarityKey(""))
+}
+
+// checkSameModel follows a restore that has kept its vectors. An endpoint that doesn't answer stops no recovery.
+func checkSameModel(ctx context.Context, s *operator.Session, m *Manifest) error {
+	to := s.Cluster.Config().Settings.Embedding
+	if to.URL == "" || newReembedder(s, m, false) != nil {
+		return nil
+	}
+	if known, err := readRecord(ctx, s, token.Permissions, keys.ModelKey(to.Space.String())); known == "" {
+		return err
+	}
+	brief, cancel := context.WithTimeout(ctx, modelCheckTimeout)
+	defer cancel()
+	probe := &picketv1.Document{Chunks: []*picketv1.Chunk{{Text: endpoint.Probe}}}
+	if err := (&reembedder{Session: s}).callGateway(brief, probe, &picketv1.Document{}); err == nil || !strings.Contains(err.Error(), endpoint.OtherModel) {
+		return nil
+	}
+	return fmt.Errorf("all is restored, but %s %s, so this cluster refuses puts and searches by vector. "+
+		"Serve the old model there, or restore into a new cluster with --embed-again", to.URL, endpoint.OtherModel)
 }
 
 // refuseBuiltIn keeps a restore from giving up a model for the default embedding, which nobody may have chosen.

@@ -21,6 +21,9 @@ import (
 func register(ctx context.Context, s *operator.Session, dir string) (ended func(*Manifest), _ error) {
 	host, path, err := placeOfBackup(dir)
 	record := &wire.BackupRecord{Host: host, Path: path, Time: time.Now().UnixMicro()}
+	if err == nil {
+		record.Began, err = s.Fence(ctx, token.Versions)
+	}
 	entry := &wire.RawWrite_Entry{Key: keys.Under(keys.BackupsPrefix, rand.Text())}
 	save := func(ctx context.Context) (err error) {
 		if entry.Value, err = record.MarshalVT(); err == nil {

@@ -36,6 +36,8 @@ type replay struct {
 	*operator.Session
 	index *index
 	gate  gate
+	// from describes what the restore began with.
+	from Manifest
 	// hold is the value of the hold, and held a point of the permission store that has it.
 	hold string
 	held *wire.Point
@@ -48,9 +50,9 @@ type replay struct {
 }
 
 // withReplay takes both gates from whoever has them, and runs work behind them. They stay closed unless work
-// finishes the replay. why is told to the clients that are refused, and total is about how many documents there are.
-func withReplay(ctx context.Context, s *operator.Session, hold, why string, total int64, work func(*replay) error) error {
-	p := &replay{Session: s, hold: hold, gate: gate(fmt.Sprintf("%s (run %.8s)", why, rand.Text()))}
+// finishes the replay. why is told to the clients that are refused.
+func withReplay(ctx context.Context, s *operator.Session, hold, why string, from *Manifest, work func(*replay) error) error {
+	p := &replay{Session: s, from: *from, hold: hold, gate: gate(fmt.Sprintf("%s (run %.8s)", why, rand.Text()))}
 	if err := p.takeGates(ctx); err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func withReplay(ctx context.Context, s *operator.Session, hold, why string, tota
 			_ = p.gate.write(beating, s, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{heartbeat()}})
 		}
 	})
-	return withIndex(ctx, s, total, func(x *index) error {
+	return withIndex(ctx, s, from.Versions.Records, func(x *index) error {
 		p.index = x
 		return work(p)
 	})
@@ -143,7 +145,7 @@ func (p *replay) writePermissions(ctx context.Context, batch []entry) error {
 			}
 			w.Entries = append(w.Entries, entries...)
 			continue
-		case bucket == keys.Control && slices.Contains(p.own, string(keys.Name(e.key))):
+		case bucket == keys.Control && slices.Contains(p.own, string(keys.Name(e.key))), p.from.EmbedAgain && isOfModel(e.key):
 			continue
 		case bucket.HoldsFacts() && e.mayReplace && !e.deleted: // followers count facts by their ops
 			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: e.key, Delete: true})

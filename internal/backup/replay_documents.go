@@ -51,11 +51,13 @@ func forgetRevisions(version *wire.Version) {
 }
 
 // forgetPurgeRevision does the same for a purge, whose receipt would wait for the index to reach that revision.
-func forgetPurgeRevision(value []byte) ([]byte, error) {
+// The receipt still needs to know which backups of the old history came after it.
+func forgetPurgeRevision(value []byte, history uint64) ([]byte, error) {
 	var purge wire.PurgeRecord
 	if err := purge.UnmarshalVT(value); err != nil {
 		return nil, err
 	}
+	purge.RestoredFrom = append(purge.RestoredFrom, &wire.Point{History: history, Revision: purge.Revision})
 	purge.Revision, purge.FirstWritten = 0, nil
 	return purge.MarshalVT()
 }
@@ -91,7 +93,7 @@ func (p *replay) writeVersions(ctx context.Context, entries []entry) error {
 			err = p.addDocument(ctx, &batch, e, recordOf(entry{key: e.key, value: stored.Values[string(e.key)]}))
 		} else {
 			if bytes.HasPrefix(e.key, keys.PurgesPrefix) {
-				e.value, err = forgetPurgeRevision(e.value)
+				e.value, err = forgetPurgeRevision(e.value, p.from.Versions.History)
 			}
 			batch.ready = append(batch.ready, &wire.RawWrite_Entry{Key: e.key, Value: e.value, Delete: e.deleted})
 		}

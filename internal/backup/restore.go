@@ -43,17 +43,26 @@ type restore struct {
 	gate gate
 }
 
+// VectorOptions say what becomes of a backup's vectors.
+type VectorOptions struct {
+	// AllowMissingVectors accepts the documents that can't be embedded again.
+	AllowMissingVectors bool `json:"allow_missing_vectors,omitempty"`
+	// EmbedAgain replaces them even if the two clusters' models have one name.
+	EmbedAgain bool `json:"-"`
+}
+
 // Restore loads a backup into a cluster that has never had data, and leaves it on hold.
 // The new cluster has its own history ids, so it refuses the old one's tokens.
 //
-// If the cluster has another embedding, the text is embedded again. allowMissingVectors accepts documents that can't be.
-func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingVectors bool) error {
+// If the cluster has another embedding, the text is embedded again.
+func Restore(ctx context.Context, s *operator.Session, dir string, options VectorOptions) error {
 	m, err := readManifest(dir)
 	if err != nil {
 		return err
 	}
+	m.EmbedAgain = options.EmbedAgain
 	r := &restore{Session: s, dir: dir, manifest: m, gate: unfinished(m)}
-	reembedder := newReembedder(s, m, allowMissingVectors)
+	reembedder := newReembedder(s, m, options.AllowMissingVectors)
 	if err := r.check(ctx, reembedder); err != nil {
 		return err
 	}
@@ -65,7 +74,7 @@ func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingV
 	if err != nil {
 		return err
 	}
-	err = withReplay(ctx, s, string(r.gate), string(r.gate), m.Versions.Records, func(p *replay) error {
+	err = withReplay(ctx, s, string(r.gate), string(r.gate), m, func(p *replay) error {
 		o := loaded
 		if o == nil {
 			s.Say("Restoring %s.", m)
@@ -83,7 +92,7 @@ func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingV
 		return fmt.Errorf("the restore is unfinished, so run it again: %w", err)
 	}
 	s.Say("Done. Reads are on hold: %s.", restoredHold(m))
-	return nil
+	return checkSameModel(ctx, s, m)
 }
 
 // check reads the whole backup before anything is written.

@@ -38,7 +38,7 @@ func (a *Agent) keepStandby(ctx context.Context, s *operator.Session, src *sourc
 }
 
 func (a *Agent) noteStandby(src *source) {
-	a.noteProgress(agentState{subject: "this standby of the archive at " + src.URL, completeUntil: src.Applied.CompleteUntil})
+	a.noteProgress(agentState{subject: "this standby of the archive at " + src.URL, completeUntil: src.Applied.CompleteUntil, isStandby: true})
 }
 
 func (a *Agent) replayAsStandby(ctx context.Context, s *operator.Session, src *source) error {

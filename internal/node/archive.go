@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"larkmoor.example/picket/internal/backup"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 )
 
@@ -34,5 +35,8 @@ func (p *process) appendArchive(status []byte) []byte {
 		return status
 	}
 	more, _ := agent.Status().MarshalVT() // strings and numbers always encode
-	return slices.Concat(status, more)
+	var own wire.NodeStatus
+	_ = own.UnmarshalVT(status) // this process has just encoded it
+	asStandby, _ := agent.AsStandby(&own).MarshalVT()
+	return slices.Concat(status, more, asStandby)
 }

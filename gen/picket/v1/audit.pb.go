@@ -964,7 +964,7 @@ func (x *TrailProblem) GetMessage() string {
 
 type ListChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, only changes with this "type:id" as their object or subject.
+	// If set, only changes with this "type:id" as their object or subject. A document is followed through its other ids.
 	Name string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	From *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
@@ -1222,7 +1222,7 @@ type RecordedChange struct {
 	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// The credential: "admin" or "key:NAME".
 	Author string `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
-	// Of permissions: granted, revoked, walled, unwalled, joined, left, moved, unfiled, level set, suspended, resumed,
+	// Of permissions: granted, revoked, walled, unwalled, joined, left, moved, unfiled, place pinned, level set, suspended, resumed,
 	// required, unrequired, inheritance stopped, inheritance resumed, end set or end cleared.
 	// Of documents: put, patched, renamed, retracted, withdrawn, expiry set, held, hold released or purged.
 	// Of the object "search:synonyms": rule added or rule removed, with the rule as the detail. Only a listing without a name has these.

@@ -19,7 +19,7 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-const indexFormat = 3
+const indexFormat = 4
 
 // coverageKey sorts before the edits, whose keys begin with the eight bytes of their period.
 var coverageKey = []byte{0}

@@ -117,7 +117,7 @@ func attempt(ctx context.Context, s *operator.Session, opts Options, skip float6
 	if err := v.run(ctx); err != nil {
 		return nil, err
 	}
-	return v.tally.report(time.Since(began)), nil
+	return v.tally.report(time.Since(began), v.from > began.UnixMicro()), nil
 }
 
 func (v *verifier) run(ctx context.Context) error {

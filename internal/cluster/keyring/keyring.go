@@ -61,7 +61,7 @@ type Ring struct {
 }
 
 // Load returns the secrets of a stored list, newest first. A host that has only missed a rotation
-// gets what it lacks from the gateways, and saves it. If none answers, it returns those that it has, with the error.
+// gets what it lacks from the gateways or their deposit, and saves it. If none answers, it returns those that it has, with the error.
 func (r Ring) Load(ctx context.Context, stored []byte) ([][]byte, error) {
 	var list wire.SecretList
 	if err := list.UnmarshalVT(stored); err != nil || list.Format != listFormat {
@@ -81,10 +81,12 @@ func (r Ring) Load(ctx context.Context, stored []byte) ([][]byte, error) {
 
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	for reply := range r.Share(asking, secrets) {
-		if secrets = listed(&list, append(secrets, reply.Secrets...)); len(secrets) == len(list.Fingerprints) {
-			_, err := r.Cluster.Config().AddGatewaySecrets(ctx, OldestFirst(secrets))
-			return secrets, err
+	for _, replies := range []<-chan Reply{r.Share(asking, secrets), r.askDeposits(asking)} {
+		for reply := range replies {
+			if secrets = listed(&list, append(secrets, reply.Secrets...)); len(secrets) == len(list.Fingerprints) {
+				_, err := r.Cluster.Config().AddGatewaySecrets(ctx, OldestFirst(secrets))
+				return secrets, err
+			}
 		}
 	}
 	return secrets, refusal.Unavailable(refusal.WrongSecret, "this host missed a rotation of the secret, and no gateway "+
@@ -121,18 +123,34 @@ type Reply struct {
 
 // Share sends secrets to every gateway at once. The channel is closed after the last reply.
 func (r Ring) Share(ctx context.Context, secrets [][]byte) <-chan Reply {
-	gateways := r.Cluster.Config().ByRole(cluster.Gateway)
-	replies := make(chan Reply, len(gateways))
+	return r.askAll(ctx, cluster.Gateway, func(ctx context.Context, peer *transport.Peer) ([][]byte, error) {
+		var theirs wire.Secrets
+		err := peer.Call(ctx, wire.MethodShareSecrets, &wire.Secrets{Secrets: secrets}, &theirs)
+		return theirs.Secrets, err
+	})
+}
+
+// askDeposits asks the permission store's replicas for the copy that gateways keep there. They answer only a gateway.
+func (r Ring) askDeposits(ctx context.Context) <-chan Reply {
+	return r.askAll(ctx, cluster.Permissions, func(ctx context.Context, peer *transport.Peer) ([][]byte, error) {
+		var deposit wire.GatewayKeys
+		err := peer.Call(ctx, wire.MethodGatewayKeys, &wire.Empty{}, &deposit)
+		return deposit.Secrets, err
+	})
+}
+
+func (r Ring) askAll(ctx context.Context, role cluster.Role, ask func(context.Context, *transport.Peer) ([][]byte, error)) <-chan Reply {
+	nodes := r.Cluster.Config().ByRole(role)
+	replies := make(chan Reply, len(nodes))
 	go func() {
 		defer close(replies)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var calls sync.WaitGroup
-		for _, gateway := range gateways {
+		for _, node := range nodes {
 			calls.Go(func() {
-				var theirs wire.Secrets
-				err := r.Peer(gateway.Name).Call(ctx, wire.MethodShareSecrets, &wire.Secrets{Secrets: secrets}, &theirs)
-				replies <- Reply{gateway.Name, theirs.Secrets, err}
+				secrets, err := ask(ctx, r.Peer(node.Name))
+				replies <- Reply{node.Name, secrets, err}
 			})
 		}
 		calls.Wait()

@@ -22,6 +22,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 )
@@ -92,6 +93,7 @@ func New(cfg Config) *Service {
 		s.indexes[of] = &past.Index{Dir: dir, Store: token.Store(of), Log: cfg.Log}
 	}
 	s.indexes[token.Versions].TopicBuckets, s.indexes[token.Versions].TopicOf = topicBuckets, topicOf
+	s.indexes[token.Permissions].TopicBuckets, s.indexes[token.Permissions].TopicOf = []keys.Bucket{keys.Pinned}, pinnedDocumentOf
 	s.shown = &shown.Index{Dir: filepath.Join(cfg.Node.DataDir, "trail-index"), Log: cfg.Log}
 	s.shown.MayBeArchived = func(segment trail.Segment) bool { return segment.Revision >= s.keptAfter.Load() }
 	s.keeper = &copies.Keeper{Name: cfg.Node.Name, Data: trail.OnDisk(cfg.Node.DataDir), Open: s.openChain}

@@ -83,11 +83,20 @@ func (s *Service) listChanges(
 	if err != nil {
 		return nil, err
 	}
+	var ofDocument lineage
+	if doc, isDocument := strings.CutPrefix(req.Name, "doc:"); isDocument && doc != "" {
+		if ofDocument, err = s.lineageOf(ctx, trail.Token(at.End).Pair[token.Versions].Revision, doc); err != nil {
+			return nil, err
+		}
+	}
 	var feeds [2]*changeFeed
 	for _, of := range token.Stores {
 		feeds[of] = &changeFeed{
-			log: s.logNaming(of, trail.Token(at.End), req.Name, departed.owners()...), buckets: buckets(of),
+			log: s.logNaming(of, trail.Token(at.End), ofDocument.ids(), departed.owners()...), buckets: buckets(of),
 			after: at.After[of], last: trail.Token(at.End).Pair[of].Revision, until: to,
+		}
+		for _, id := range ofDocument.ids() {
+			feeds[of].buckets.Add(keys.Partition(id))
 		}
 	}
 	if len(departed) > 0 {
@@ -121,7 +130,8 @@ func (s *Service) listChanges(
 			return nil, err
 		}
 		resp.Changes = append(resp.Changes, slices.DeleteFunc(found, func(c *picketv1.RecordedChange) bool {
-			return req.Name != "" && c.Object != req.Name && c.Subject != req.Name && !leaves(c, req.Name) && !departed.isLiftedBy(change, c)
+			isNamed := req.Name == "" || c.Object == req.Name || c.Subject == req.Name
+			return !isNamed && !ofDocument.hasRow(c) && !leaves(c, req.Name) && !departed.isLiftedBy(change, c)
 		})...)
 	}
 	at.After = []uint64{feeds[0].position(), feeds[1].position()}
@@ -248,7 +258,10 @@ func bucketsNaming(of token.Store, name string) keys.Set {
 		buckets.Add(keys.Retention)
 		buckets.Add(keys.Roots)
 		buckets.Add(keys.Questions)
-	} else if name == "" {
+		return buckets
+	}
+	buckets.Add(keys.Pinned)
+	if name == "" {
 		buckets.Add(keys.Control) // for the synonyms
 	}
 	return buckets

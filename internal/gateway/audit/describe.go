@@ -48,9 +48,12 @@ func SourceOf(req proto.Message) string {
 
 // describeChange says what one write did, leaving out what bears on nobody's access and on no kept text.
 func describeChange(of token.Store, change *wire.Change) (all []*picketv1.RecordedChange, _ error) {
-	for _, op := range netOps(change.Ops) {
+	ops := netOps(change.Ops)
+	for _, op := range ops {
 		describe := describeFact
 		switch {
+		case keys.BucketOf(op.Key) == keys.Pinned:
+			continue
 		case keys.BucketOf(op.Key) == keys.Retention:
 			describe = describeRetention
 		case keys.BucketOf(op.Key) == keys.Roots:
@@ -70,7 +73,11 @@ func describeChange(of token.Store, change *wire.Change) (all []*picketv1.Record
 		}
 		all = append(all, found...)
 	}
-	all = joinPurges(all)
+	pinned, err := describePins(change, ops)
+	if err != nil {
+		return nil, err
+	}
+	all = append(joinPurges(all), pinned...)
 	for _, c := range all {
 		c.Time, c.Revision = timestamppb.New(time.UnixMicro(change.Time)), change.Revision
 		c.Author, c.Source = change.Author, change.Source

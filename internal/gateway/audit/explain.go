@@ -67,7 +67,7 @@ func (s *Service) explainAt(
 	verdict := asker.Judge(doc, versions.At(doc, v))
 	resp := verdict.Explain()
 	resp.Snapshot, resp.SnapshotTime = s.Tokens.Encode(at), timestamppb.New(time.UnixMicro(at.Time))
-	return resp, nil
+	return resp, s.sayEarlierIDs(ctx, at, doc, resp)
 }
 
 func (s *Service) snapshotOf(ctx context.Context, req *picketv1.ExplainRequest) (token.Token, error) {

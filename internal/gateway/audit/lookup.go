@@ -39,17 +39,30 @@ func topicOf(op *wire.Op) string {
 	return ""
 }
 
-// logNaming returns a log that has at least the changes that say something of a name, and those to the facts of some more owners.
-func (s *Service) logNaming(of token.Store, at token.Token, name string, moreFacts ...[]byte) past.Log {
-	log := s.logOf(of, at)
-	switch doc, isDocument := strings.CutPrefix(name, "doc:"); {
-	case !isDocument: // it may be the subject of any other's facts
-		return log
-	case of == token.Permissions:
-		return s.indexes[of].Narrow(log, append(moreFacts, keys.FactPrefix(name))...)
-	default:
-		return s.indexes[of].Narrow(log, keys.VersionKey(doc), past.Topic(name))
+// pinnedDocumentOf returns "doc:ID" for an op on the pin of one of that document's facts.
+func pinnedDocumentOf(op *wire.Op) string {
+	if fact, err := keys.ParseFact(keys.Name(op.Key), nil); err == nil && strings.HasPrefix(fact.Name(), "doc:") {
+		return fact.Name()
 	}
+	return ""
+}
+
+// logNaming returns a log that has at least the changes that say something of some documents, and those to the facts of some
+// more owners. With no documents it has all, since any other name may be the subject of another's facts.
+func (s *Service) logNaming(of token.Store, at token.Token, docs []string, moreFacts ...[]byte) past.Log {
+	log := s.logOf(of, at)
+	if len(docs) == 0 {
+		return log
+	}
+	var owners [][]byte
+	if of == token.Permissions {
+		owners = moreFacts
+	}
+	for _, doc := range docs {
+		own := [...][]byte{token.Permissions: keys.FactPrefix("doc:" + doc), token.Versions: keys.VersionKey(doc)}
+		owners = append(owners, own[of], past.Topic("doc:"+doc))
+	}
+	return s.indexes[of].Narrow(log, owners...)
 }
 
 func (s *Service) lookUp(req *picketv1.WhoSawRequest) shown.Found {

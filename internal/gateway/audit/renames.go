@@ -6,129 +6,80 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
 )
 
-// mostPlaces bounds the ids under which one question looks for a document, since each takes a search of the trails.
-const mostPlaces = 32
+// mostIDs bounds the ids under which one question looks for a document's readers, since each takes a search of the trails.
+const mostIDs = 32
 
-// A place is an id, and the versions of it that were one file.
-type place struct {
-	id          string
-	first, last uint64
+// A lineage is the versions that a document has had, under each of its ids. It begins with the id that was asked about.
+type lineage []versions.Stretch
+
+// lineageOf reads the version store at a revision or later.
+func (s *Service) lineageOf(ctx context.Context, atLeast uint64, id string) (lineage, error) {
+	if id == "" {
+		return lineage{{Last: math.MaxUint64}}, nil
+	}
+	tracer := versions.NewTracer(func(wanted, prefixes [][]byte) ([]*wire.Op, error) {
+		found, err := s.Stores[token.Versions].Get(ctx, &wire.GetRequest{Keys: wanted, Prefixes: prefixes, AtLeast: atLeast})
+		return found.GetOps(), err
+	})
+	all := tracer.Lineage(id)
+	return all, tracer.Err()
 }
 
-func (p place) has(version uint64) bool { return p.first <= version && version <= p.last }
-
-// A move is a link between an id and another, in either direction.
-type move struct {
-	other string
-	*wire.MoveRecord
+// ids has each once, in order.
+func (l lineage) ids() (ids []string) {
+	seen := map[string]bool{}
+	for _, s := range l {
+		if !seen[s.ID] {
+			ids, seen[s.ID] = append(ids, s.ID), true
+		}
+	}
+	return ids
 }
 
-// isRename reports whether the whole document went from one of the ids to the other.
-func (m move) isRename() bool {
-	return m.Kind != wire.MoveRecord_KIND_DELETED && m.Kind != wire.MoveRecord_KIND_DERIVED && m.Kind != wire.MoveRecord_KIND_PART
+// has takes a version of 0 for any.
+func (l lineage) has(id string, version uint64) bool {
+	return slices.ContainsFunc(l, func(s versions.Stretch) bool {
+		return s.ID == id && (version == 0 || s.First <= version && version <= s.Last)
+	})
 }
 
-// vacates reports whether the old id's later versions are another file's. A feed's old id may be the rest of a split.
-func (m move) vacates() bool {
-	return m.Kind == wire.MoveRecord_KIND_DELETED || m.isRename() && m.Kind != wire.MoveRecord_KIND_NAMED
+// hasRow reports whether a row of the history is about the document, and not about another that has had one of its ids.
+// An id's permissions outlive its versions, so all of those count.
+func (l lineage) hasRow(c *picketv1.RecordedChange) bool {
+	id, isDocument := strings.CutPrefix(c.Object, "doc:")
+	return isDocument && l.has(id, c.Version)
 }
 
-// placesOf returns all of an id's versions, and the places that its documents had before and after. It stops at one
-// more than mostPlaces.
-func (s *Service) placesOf(ctx context.Context, anchors *trail.Anchors, id string) ([]place, error) {
-	all := []place{{id, 0, math.MaxUint64}}
-	for _, backward := range []bool{true, false} {
-		for queue := []place{all[0]}; id != "" && len(queue) > 0; queue = queue[1:] {
-			found, err := s.neighboursOf(ctx, anchors, queue[0], backward)
-			if err != nil {
-				return nil, err
-			}
-			for _, p := range found {
-				if !slices.Contains(all, p) && len(all) <= mostPlaces {
-					all, queue = append(all, p), append(queue, p)
-				}
-			}
-		}
+// sayEarlierIDs tells whoever asks about a time before a document had its id which one to ask about.
+func (s *Service) sayEarlierIDs(ctx context.Context, at token.Token, id string, resp *picketv1.ExplainResponse) error {
+	i := slices.IndexFunc(resp.Denials, func(d *picketv1.Denial) bool { return d.Kind == picketv1.Denial_KIND_NO_DOCUMENT })
+	if i < 0 {
+		return nil
 	}
-	return all, nil
-}
-
-// neighboursOf returns the places that a place's files came from, or else went to.
-func (s *Service) neighboursOf(ctx context.Context, anchors *trail.Anchors, p place, backward bool) (found []place, _ error) {
-	prefix := keys.LinksFromPrefix(p.id)
-	if backward {
-		prefix = keys.LinksToPrefix(p.id)
+	l, err := s.lineageOf(ctx, at.Pair[token.Versions].Revision, id)
+	var others []string
+	for _, other := range l.ids()[1:] {
+		others = append(others, "doc:"+other)
 	}
-	moves, err := s.readMoves(ctx, anchors, prefix)
-	for _, m := range moves {
-		here, there := m.Last, m.First
-		if backward {
-			here, there = there, here
-		}
-		if !m.isRename() || !p.has(here) || len(found) > mostPlaces {
-			continue
-		}
-		departures, err := s.readMoves(ctx, anchors, keys.LinksFromPrefix(m.other))
-		arrivals, unread := s.readMoves(ctx, anchors, keys.LinksToPrefix(m.other))
-		if err = cmp.Or(err, unread); err != nil {
-			return nil, err
-		}
-		found = append(found, placeAround(m.other, there, arrivals, departures, backward))
+	if len(others) > 0 {
+		resp.Denials[i].Message += " Its text has had other ids, so ask about those too: " + refusal.List(others) + "."
 	}
-	return found, err
-}
-
-// placeAround returns the place of the file that arrived at an id as some version, or else left it as that.
-func placeAround(id string, version uint64, arrivals, departures []move, hasLeft bool) place {
-	p := place{id, version, math.MaxUint64}
-	if hasLeft {
-		p.first = 0
-	}
-	for _, a := range arrivals {
-		switch {
-		case !a.isRename():
-		case a.First <= version:
-			p.first = max(p.first, a.First)
-		default:
-			p.last = min(p.last, a.First-1)
-		}
-	}
-	for _, d := range departures {
-		switch {
-		case !d.vacates():
-		case d.Last < version:
-			p.first = max(p.first, d.Last+1)
-		default:
-			p.last = min(p.last, d.Last)
-		}
-	}
-	return p
-}
-
-func (s *Service) readMoves(ctx context.Context, anchors *trail.Anchors, prefix []byte) (moves []move, _ error) {
-	found, err := s.Stores[token.Versions].Get(ctx, &wire.GetRequest{Prefixes: [][]byte{prefix}, AtLeast: anchors.Position.Point.Revision})
-	for _, op := range found.GetOps() {
-		m := move{MoveRecord: &wire.MoveRecord{}}
-		if err := m.UnmarshalVT(op.Value); err != nil {
-			return nil, err
-		}
-		_, m.other, _ = keys.ParseLinkKey(op.Key)
-		moves = append(moves, m)
-	}
-	return moves, err
+	return err
 }
 
 // searchPlaces is searchTrails without the showings of other files that have had the request's id. It reads on past those
 // until it has a whole page, and changes the request to do so.
-func (s *Service) searchPlaces(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, places []place) *picketv1.WhoSawResponse {
+func (s *Service) searchPlaces(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, l lineage) *picketv1.WhoSawResponse {
 	all, limit := &picketv1.WhoSawResponse{More: true}, cmp.Or(int(req.Limit), defaultShowings)
 	for all.More && len(all.Showings) < limit && ctx.Err() == nil {
 		page := s.searchTrails(ctx, anchors, req)
@@ -136,7 +87,7 @@ func (s *Service) searchPlaces(ctx context.Context, anchors *trail.Anchors, req 
 			req.PageToken, req.Limit = pageTokenAfter(page.Showings), maxShowings
 		}
 		page.Showings = slices.DeleteFunc(page.Showings, func(s *picketv1.Showing) bool {
-			return !slices.ContainsFunc(places, func(p place) bool { return p.id == req.DocumentId && p.has(s.Version) })
+			return !l.has(req.DocumentId, s.Version)
 		})
 		join(all, page)
 		all.More = page.More
@@ -144,10 +95,10 @@ func (s *Service) searchPlaces(ctx context.Context, anchors *trail.Anchors, req 
 	return all
 }
 
-// noteUnsearched says if some places were not searched.
-func noteUnsearched(resp *picketv1.WhoSawResponse, places []place) {
-	if len(places) > mostPlaces {
-		message := fmt.Sprintf("the document has had over %d other ids, and not all were searched: ask about %q too", mostPlaces-1, places[mostPlaces].id)
+// noteUnsearched says if some of the ids were not searched.
+func noteUnsearched(resp *picketv1.WhoSawResponse, ids []string) {
+	if len(ids) > mostIDs {
+		message := fmt.Sprintf("the document has had over %d other ids, and not all were searched: ask about %q too", mostIDs-1, ids[mostIDs])
 		resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Message: message})
 	}
 }

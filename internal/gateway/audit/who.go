@@ -48,22 +48,20 @@ func (s *Service) WhoSaw(ctx context.Context, req *picketv1.WhoSawRequest) (*pic
 	if err != nil {
 		return nil, err
 	}
-	places, err := s.placesOf(ctx, anchors, req.DocumentId)
+	places, err := s.lineageOf(ctx, anchors.Position.Point.Revision, req.DocumentId)
 	if err != nil {
 		return nil, err
 	}
-	all, asked := &picketv1.WhoSawResponse{}, map[string]bool{}
-	for _, p := range places {
-		if !asked[p.id] {
-			one := proto.CloneOf(req)
-			one.DocumentId, asked[p.id] = p.id, true
-			join(all, s.searchPlaces(ctx, anchors, one, places))
-		}
+	all, ids := &picketv1.WhoSawResponse{}, places.ids()
+	for _, id := range ids[:min(len(ids), mostIDs+1)] {
+		one := proto.CloneOf(req)
+		one.DocumentId = id
+		join(all, s.searchPlaces(ctx, anchors, one, places))
 	}
 	if keepNewest(all, req); all.More {
 		all.NextPageToken = pageTokenAfter(all.Showings)
 	}
-	noteUnsearched(all, places)
+	noteUnsearched(all, ids)
 	return all, ctx.Err()
 }
 

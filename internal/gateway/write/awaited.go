@@ -82,7 +82,7 @@ func (svc *Service) noteIfAwaited(ctx context.Context, req writeRequest, refused
 	restrictions := slices.DeleteFunc(restrictionsIn(req), func(r awaited.Restriction) bool { return r.Kind == awaited.Expiry && r.Expires.IsZero() })
 	isAwaited, err := svc.mayLackWrites(ctx, token.Versions)
 	if isAwaited {
-		isAwaited, err = svc.lacksAny(ctx, restrictions)
+		isAwaited, err = svc.lacksAny(ctx, req, restrictions)
 	}
 	if err != nil || !isAwaited {
 		return cmp.Or(err, refused)
@@ -117,9 +117,13 @@ func (svc *Service) writeNotes(ctx context.Context, entries []*wire.RawWrite_Ent
 
 // repeatAwaited follows a put, before it is acknowledged. The next load could replace what a hold is to keep, or copy what is
 // to be retracted, so those can't wait for the release. What is refused here is left for that.
-func (svc *Service) repeatAwaited(ctx context.Context, documents []*picketv1.Document) error {
+func (svc *Service) repeatAwaited(ctx context.Context, documents []*picketv1.Document, saved string) error {
 	if _, err := svc.Follower.Mirror(); err == nil && !svc.mayHaveNotes() {
 		return nil
+	}
+	if arrived := ctx.Value(arrivalKey{}).(arrival); saved != "" { // or a purge would be refused as older than the text that it is for
+		arrived.header = saved
+		ctx = context.WithValue(ctx, arrivalKey{}, arrived)
 	}
 	read := &wire.GetRequest{}
 	for _, doc := range documents {
@@ -157,27 +161,13 @@ func (svc *Service) repeatOne(ctx context.Context, r awaited.Restriction) error 
 	return ctx.Err()
 }
 
-// lacksAny reports whether the store lacks the document or the version that any of some restrictions names.
-func (svc *Service) lacksAny(ctx context.Context, restrictions []awaited.Restriction) (bool, error) {
-	read := &wire.GetRequest{}
-	for _, r := range restrictions {
-		read.Keys = append(read.Keys, keys.VersionKey(r.Document))
-	}
-	found, err := svc.GetLatest(ctx, token.Versions, read)
-	if err != nil {
-		return false, err
-	}
-	numbers := map[string]uint64{}
-	for _, op := range found {
-		var record wire.Version
-		if err := record.UnmarshalVT(op.Value); err != nil {
-			return false, err
-		}
-		numbers[string(keys.Name(op.Key))] = record.Number
-	}
+// lacksAny reports whether the store may lack the document or the version that any of a request's restrictions names.
+func (svc *Service) lacksAny(ctx context.Context, req writeRequest, restrictions []awaited.Restriction) (bool, error) {
+	records, loss, err := svc.readRestricted(ctx, req)
 	return slices.ContainsFunc(restrictions, func(r awaited.Restriction) bool {
-		return numbers[r.Document] == 0 || r.Version != nil && *r.Version != numbers[r.Document]
-	}), nil
+		record := records[r.Document]
+		return record.GetNumber() == 0 || r.Version != nil && *r.Version != record.Number || hadLeftBeforeGap(record, loss)
+	}), err
 }
 
 // restrictionsIn has one for each document, so that one which never comes holds up no other.

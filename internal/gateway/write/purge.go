@@ -118,6 +118,9 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	receipt.Caveats = append(receipt.Caveats, caveatsOfFormerDisks(svc.Cluster.Config())...)
 	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
 	for _, b := range backups {
+		if cameAfter(b, purge) {
+			continue
+		}
 		// One of another history, or that never ended, may have anything.
 		isArchive := b.LapseMs > 0
 		if b.History != found.Position.Point.History || (isArchive || version.FirstWritten <= b.Revision) && b.Revision < purge.Revision {
@@ -131,6 +134,14 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	}
 	svc.askWhatRemains(ctx, &wire.RemainsRequest{Documents: asked, Revision: purge.Revision}, receipt)
 	return receipt, ctx.Err()
+}
+
+// cameAfter reports whether a backup was taken after a purge, in a cluster that this one was restored from.
+func cameAfter(b *wire.BackupRecord, purge *wire.PurgeRecord) bool {
+	return slices.ContainsFunc(purge.RestoredFrom, func(made *wire.Point) bool {
+		includes := func(history, revision uint64) bool { return history == made.History && revision >= made.Revision }
+		return made.History != 0 && (includes(b.History, b.Revision) || includes(b.Began.GetHistory(), b.Began.GetRevision()))
+	})
 }
 
 func errNoReceipt(id string, purgedThrough uint64, putAgain bool) error {

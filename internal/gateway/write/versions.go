@@ -61,7 +61,7 @@ func (svc *Service) PutDocuments(ctx context.Context, req *picketv1.PutDocuments
 	})
 	embedder.leave(ctx, req, err)
 	if err == nil {
-		return resp, svc.repeatAwaited(ctx, req.Documents)
+		return resp, svc.repeatAwaited(ctx, req.Documents, resp.Token)
 	}
 	return resp, moves.explain(err)
 }

@@ -26,7 +26,10 @@ type exportedPin struct {
 
 const pinSuffix = "_pin"
 
-var pinRelations = map[string]Relation{"viewer" + pinSuffix: Viewer, "member" + pinSuffix: Member, "parent" + pinSuffix: Parent, "level" + pinSuffix: Level}
+var pinRelations = map[string]Relation{
+	"viewer" + pinSuffix: Viewer, "member" + pinSuffix: Member, "parent" + pinSuffix: Parent, "level" + pinSuffix: Level,
+	keys.ViewerUntil + pinSuffix: ViewerEnd, keys.MemberUntil + pinSuffix: MemberEnd,
+}
 
 // barePin is that of a revocation which no feed has had a word on. The revocation's row says as much.
 var barePin, _ = (&wire.PermissionPin{Closed: true}).MarshalVT()

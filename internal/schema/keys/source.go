@@ -165,10 +165,12 @@ func (f Fact) Relationship() *picketv1.Relationship {
 // PinKey returns the key of the pin on a fact's key.
 func PinKey(factKey []byte) []byte { return append(Pinned.key(len(factKey)), factKey...) }
 
-// ExportedPin encodes what an export has of a grant's, membership's, parent's or clearance's pin. It is empty for any other.
+// ExportedPin encodes what an export has of a grant's, membership's, parent's or clearance's pin.
+// Of a restriction's it has only the levels or ends that lie beneath it.
 func ExportedPin(f Fact, pin *wire.PermissionPin) []byte {
 	if f.Restricts() {
-		return nil
+		encoded, _ := (&wire.PermissionPin{Beneath: pin.GetBeneath()}).MarshalVT() // it has nothing that can fail
+		return encoded
 	}
 	exported := &wire.PermissionPin{Closed: pin.GetClosed(), Reopened: pin.GetReopened(), Agreed: pin.GetAgreed()}
 	for _, wish := range pin.GetWishes() {

@@ -34,8 +34,11 @@ func ExportedPin(change *picketv1.PermissionChange) error {
 	}
 	relation := cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation()
 	isClearance, isParent := strings.HasPrefix(change.GetSetLevel().GetObject(), "user:"), relation == "parent" || relation == keys.ParentWalls
+	if isLevel := change.GetSetLevel() != nil && !isClearance; isLevel || relation == keys.ViewerUntil || relation == keys.MemberUntil {
+		return claimsBeneath(encoded, isLevel)
+	}
 	if !isClearance && !isParent && !slices.Contains([]string{"viewer", "member", keys.MemberWalls}, relation) {
-		return errors.New("exported_pin is for a viewer, a member, a parent or a user's level")
+		return errors.New("exported_pin is for a viewer, a member, a parent, a level or an end")
 	}
 	isTarget := func(target []byte) bool {
 		return len(target) == 0 || isClearance && len(target) == 1 || isParent && checkName("a folder", "folder:"+string(target), []string{"folder"}) == nil
@@ -51,6 +54,24 @@ func ExportedPin(change *picketv1.PermissionChange) error {
 			return errDamagedPin
 		}
 		asked[wish.Source] = true
+	}
+	return nil
+}
+
+// claimsBeneath checks the exported pin of a document's or folder's level, or else of an end.
+func claimsBeneath(encoded []byte, isLevel bool) error {
+	var pin wire.PermissionPin
+	if len(encoded) > maxPinBytes || pin.UnmarshalVT(encoded) != nil || pin.Closed || len(pin.Wishes) > 0 || len(pin.Beneath) == 0 {
+		return errDamagedPin
+	}
+	size := len(keys.EndValue(1))
+	if isLevel {
+		size = 1
+	}
+	for _, claim := range pin.Beneath {
+		if !pinSource.MatchString(claim.Source) || len(claim.Target) != size || keys.Strength(claim.Target) == 0 {
+			return errDamagedPin
+		}
 	}
 	return nil
 }

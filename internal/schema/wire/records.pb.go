@@ -2706,8 +2706,10 @@ type PurgeRecord struct {
 	// A catch-up repeats the purge at this revision of this history of an old version store. Both are 0 for a client's own.
 	RepeatsHistory  uint64 `protobuf:"varint,11,opt,name=repeats_history,json=repeatsHistory,proto3" json:"repeats_history,omitempty"`
 	RepeatsRevision uint64 `protobuf:"varint,12,opt,name=repeats_revision,json=repeatsRevision,proto3" json:"repeats_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Where the version stores had it that this one was restored from. It precedes all of this one's revisions.
+	RestoredFrom  []*Point `protobuf:"bytes,40,rep,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeRecord) Reset() {
@@ -2815,6 +2817,13 @@ func (x *PurgeRecord) GetRepeatsRevision() uint64 {
 		return x.RepeatsRevision
 	}
 	return 0
+}
+
+func (x *PurgeRecord) GetRestoredFrom() []*Point {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return nil
 }
 
 // Says that a file has moved from one document to another.
@@ -3121,7 +3130,9 @@ type BackupRecord struct {
 	History  uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// If set, it is an archive, which has every revision from that one on. Text lapses from it about this long after its purge.
-	LapseMs       uint64 `protobuf:"varint,6,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
+	LapseMs uint64 `protobuf:"varint,6,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
+	// A point of the version store that the backup includes, if it ends. Its own copy of this record has no other.
+	Began         *Point `protobuf:"bytes,40,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3196,6 +3207,13 @@ func (x *BackupRecord) GetLapseMs() uint64 {
 		return x.LapseMs
 	}
 	return 0
+}
+
+func (x *BackupRecord) GetBegan() *Point {
+	if x != nil {
+		return x.Began
+	}
+	return nil
 }
 
 type RawWrite_Entry struct {
@@ -5200,7 +5218,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"HoldRecord\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xf4\x02\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xad\x03\n" +
 	"\vPurgeRecord\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -5213,7 +5231,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x10spared_documents\x18\n" +
 	" \x03(\tR\x0fsparedDocuments\x12'\n" +
 	"\x0frepeats_history\x18\v \x01(\x04R\x0erepeatsHistory\x12)\n" +
-	"\x10repeats_revision\x18\f \x01(\x04R\x0frepeatsRevisionB\x10\n" +
+	"\x10repeats_revision\x18\f \x01(\x04R\x0frepeatsRevision\x127\n" +
+	"\rrestored_from\x18( \x03(\v2\x12.picket.wire.PointR\frestoredFromB\x10\n" +
 	"\x0e_first_written\"\xd0\x04\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
@@ -5260,14 +5279,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\apending\x18\a \x01(\bR\apending\"H\n" +
 	"\n" +
 	"OwedCopies\x12:\n" +
-	"\x05moves\x18\x01 \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x05moves\"\x9b\x01\n" +
+	"\x05moves\x18\x01 \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x05moves\"\xc5\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x19\n" +
-	"\blapse_ms\x18\x06 \x01(\x04R\alapseMsB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
+	"\blapse_ms\x18\x06 \x01(\x04R\alapseMs\x12(\n" +
+	"\x05began\x18( \x01(\v2\x12.picket.wire.PointR\x05beganB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
 
 var (
 	file_picket_wire_records_proto_rawDescOnce sync.Once
@@ -5373,28 +5393,30 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	35, // 33: picket.wire.VersionCommand.copied:type_name -> picket.wire.VersionCommand.FeedMove
 	26, // 34: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
 	25, // 35: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	3,  // 36: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	46, // 37: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	4,  // 38: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	4,  // 39: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	35, // 40: picket.wire.OwedCopies.moves:type_name -> picket.wire.VersionCommand.FeedMove
-	4,  // 41: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	50, // 42: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	38, // 43: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	37, // 44: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	4,  // 45: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	41, // 46: picket.wire.VersionCommand.Put.quotations:type_name -> picket.wire.VersionCommand.Quotation
-	36, // 47: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
-	25, // 48: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	26, // 49: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	50, // 50: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	4,  // 51: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	11, // 52: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	50, // 36: picket.wire.PurgeRecord.restored_from:type_name -> picket.wire.Point
+	3,  // 37: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	46, // 38: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	4,  // 39: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	4,  // 40: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	35, // 41: picket.wire.OwedCopies.moves:type_name -> picket.wire.VersionCommand.FeedMove
+	50, // 42: picket.wire.BackupRecord.began:type_name -> picket.wire.Point
+	4,  // 43: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	50, // 44: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	38, // 45: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	37, // 46: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	4,  // 47: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	41, // 48: picket.wire.VersionCommand.Put.quotations:type_name -> picket.wire.VersionCommand.Quotation
+	36, // 49: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
+	25, // 50: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	26, // 51: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	50, // 52: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	4,  // 53: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	11, // 54: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }

@@ -247,7 +247,7 @@ func (w *writer) carryRestriction(original, to *slot) {
 
 // awaitsLift reports whether a document's or folder's restriction is only that of a feed whose files now lack it.
 func (w *writer) awaitsLift(s *slot) bool {
-	isOwn := s.fact.Restricts() && !s.fact.Relation.IsEnd() && !isPrincipal(s.fact.Name()) && !isPrincipal(w.copying.GetTo())
+	isOwn := s.fact.Restricts() && !s.fact.Relation.IsEnd() && !isPrincipal(s.fact.Name())
 	return w.tx.Protocol() >= wire.MendsProtocol && isOwn && w.copying != nil && s.present &&
 		len(s.sources) == 1 && len(s.feeds()) == 1 && reason(s.requestOf(s.sources[0]).GetReason()) == missingRow
 }

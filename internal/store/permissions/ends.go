@@ -5,6 +5,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // An end is a restriction in a slot of its own, beside its grant's. So a row that is silent about it never touches it,
@@ -20,6 +21,12 @@ func (w *writer) applyWithEnd(change *picketv1.PermissionChange) (changed bool) 
 		w.vouchFor(r.Object) // a grant may be a newcomer's first
 		w.vouchFor(r.Subject)
 		changed = w.apply(end)
+	}
+	if w.tx.Protocol() >= wire.MendsProtocol {
+		if w.asksPastEnd(change) {
+			return false
+		}
+		defer w.listIfUnderPassedEnd(change)()
 	}
 	if w.departures == nil {
 		changed = w.applyNotingBarePin(change) || changed

@@ -85,7 +85,7 @@ func (w *writer) carryRevocationOf(original, to *slot) {
 			continue
 		}
 		if to.requestOf(request.Source) == nil {
-			to.deferEdit(edit{source: request.Source, present: true}, notSentSince)
+			to.deferEdit(edit{source: request.Source, present: request.Present}, notSentSince)
 		}
 		to.requestOf(request.Source).Restricts = true
 	}

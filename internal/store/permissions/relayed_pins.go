@@ -19,6 +19,9 @@ func (w *writer) applyWithPin(change *picketv1.PermissionChange) (changed bool) 
 	}
 	key, target, present := factOf(change)
 	first := w.load(key)
+	if first.fact.Restricts() && w.tx.Protocol() >= wire.MendsProtocol {
+		return w.applyWithClaims(change, key)
+	}
 	own, isAlone := keys.ExportedPin(first.fact, first.pin), change.Relayed && change.GetAdd() == nil
 	if isAlone && bytes.Equal(own, change.ExportedPin) {
 		return false
@@ -40,6 +43,24 @@ func (w *writer) applyWithPin(change *picketv1.PermissionChange) (changed bool) 
 		after.takePin(theirs)
 	} else {
 		after.addPin(theirs)
+	}
+	w.store(before, after)
+	return changed
+}
+
+// applyWithClaims is applyWithPin for a level or an end. What lies beneath that in the export's cluster does so here too.
+func (w *writer) applyWithClaims(change *picketv1.PermissionChange, key []byte) (changed bool) {
+	if isAlone := change.Relayed && change.GetAdd() == nil && change.GetSetLevel().GetLevel() == 0; !isAlone {
+		changed = w.applyWithEnd(change)
+	}
+	var theirs wire.PermissionPin
+	w.fail(theirs.UnmarshalVT(change.ExportedPin))
+	before := w.load(key)
+	after := before.clone()
+	for _, claim := range theirs.Beneath {
+		if level := keys.Strength(claim.Target); level <= after.strength() {
+			after.addBeneath(claim.Source, level, reason(claim.Reason))
+		}
 	}
 	w.store(before, after)
 	return changed

@@ -180,6 +180,11 @@ func (k *walk) earlier(id string) (places []place) {
 			k.addGivers(p)
 		}
 	}
+	return append(places, k.backward()...)
+}
+
+// backward takes the steps that are waiting, and all that their text has come from.
+func (k *walk) backward() (places []place) {
 	for s, ok := k.next(); ok; s, ok = k.next() {
 		h := k.of(s.id)
 		for i, p := range h.stays(s.id, s.number) {

@@ -33,7 +33,16 @@ func (s *Service) ListPermissions(
 	}
 	resp := &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token}
 	resp.DatesMissingRows = protocol.InForce(wire.RulesProtocol)
-	return resp, AddPermissions(resp, req, p.ops, later...)
+	err = AddPermissions(resp, req, p.ops, later...)
+	if !protocol.InForce(wire.MendsProtocol) { // release 0.4.0 may have to load the export
+		resp.Pins = slices.DeleteFunc(resp.Pins, hasClaimsBeneath)
+	}
+	return resp, err
+}
+
+func hasClaimsBeneath(change *picketv1.PermissionChange) bool {
+	var pin wire.PermissionPin
+	return pin.UnmarshalVT(change.GetExportedPin()) == nil && len(pin.Beneath) > 0
 }
 
 // endsBeyond keeps a grant from being listed without its end, whose key comes after all the like grants of its owner.

@@ -19,8 +19,10 @@ const sameModel = 0.95
 // storing says that other vectors of that answer are about to be stored.
 type Record func(ctx context.Context, answered []float32, storing bool) ([]float32, error)
 
-var errOtherModel = &callError{lasting, "answers with another model than the one that made the cluster's vectors: " +
-	"serve that one again, or restore a backup into a cluster that has the new one under another --embedding-model"}
+// OtherModel is in the message of a call that is refused for that.
+const OtherModel = "answers with another model than the one that made the cluster's vectors"
+
+var errOtherModel = &callError{lasting, OtherModel + ": serve that one again, or restore a backup into a new cluster with --embed-again"}
 
 // checkModel takes the vector that a call has brought for Probe.
 func (j *job) checkModel(ctx context.Context, answered []float32) error {

@@ -1,0 +1,56 @@
+package permissions
+
+import (
+	"cmp"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+// A source that begins to grant a row after its end has passed asks for access that it doesn't get, as when a contractor is
+// taken on as staff. So the lifting of that end is listed as its request, for as long as it has the row.
+// A source that had the row before the end asks for nothing: that is how a person limits a feed's grant.
+
+// listIfUnderPassedEnd comes before a change, and returns what is to follow that.
+func (w *writer) listIfUnderPassedEnd(change *picketv1.PermissionChange) (follow func()) {
+	row, source := cmp.Or(change.GetAdd(), change.GetRemove()), w.sourceOf(change)
+	if endOf(row) == nil || !w.hasLimits() || w.req.Lift {
+		return func() {}
+	}
+	endKey, _ := relationshipKey(endOf(row))
+	if !w.has(endKey) {
+		return func() {}
+	}
+	grantKey, _ := relationshipKey(row)
+	was := w.load(grantKey)
+	return func() {
+		grant, before := w.load(grantKey), w.load(endKey)
+		end := before.clone()
+		for _, other := range was.sources {
+			if request := end.requestOf(other); !grant.has(other) && reason(request.GetReason()) == pinned && !request.Present {
+				end.dropRequest(other)
+			}
+		}
+		isNew := change.GetAdd() != nil && grant.grants() && grant.has(source) && !(was.grants() && was.has(source))
+		isSilent := row.Until == nil && !row.NeverEnds && len(change.ExportedFrom) == 0
+		if isNew && isSilent && source != keys.ByHand && w.hasEnded(grant.fact) {
+			end.deferEdit(edit{source: source}, pinned)
+			w.noteDeferred(end, source)
+		}
+		w.store(before, end)
+	}
+}
+
+// asksPastEnd reports whether a change only says that its source lacks the row of an end, for which it has such a request.
+// It has never had that row, and still asks for the grant.
+func (w *writer) asksPastEnd(change *picketv1.PermissionChange) bool {
+	row, source := change.GetRemove(), w.sourceOf(change)
+	relation, isEnd := map[string]string{keys.ViewerUntil: "viewer", keys.MemberUntil: "member"}[row.GetRelation()]
+	if !isEnd || !change.Missing {
+		return false
+	}
+	endKey, _ := relationshipKey(row)
+	grantKey, _ := relationshipKey(&picketv1.Relationship{Object: row.Object, Relation: relation, Subject: row.Subject})
+	end, grant := w.load(endKey), w.load(grantKey)
+	return !end.has(source) && reason(end.requestOf(source).GetReason()) == pinned && grant.has(source) && w.hasEnded(grant.fact)
+}
