@@ -240,6 +240,7 @@ linters:
             - larkmoor.example/picket/internal/fanout
             - larkmoor.example/picket/internal/operator
             - larkmoor.example/picket/internal/audit
+            - larkmoor.example/picket/internal/gateway/adapters/scim
             - larkmoor.example/picket/internal/gateway/credential
             - larkmoor.example/picket/internal/gateway/write/loading
             - larkmoor.example/picket/internal/ingest

@@ -92,7 +92,7 @@ func TestTheComplianceOfficersQuestions(t *testing.T) {
 	require.Equal(t, first.Snapshot, second.Snapshot)
 	_, err = access(1).CanSee(s.ctx(), &pb.CanSeeRequest{PageToken: first.NextPageToken})
 	refused(t, err, connect.CodeAborted, "start it again")
-	require.Len(t, table([]int{4}, "audit", "changes", "group:board"), 12_003)
+	require.Len(t, table([]int{4}, "audit", "changes", "group:board"), 12_004, "Ana's revocation counts, though she was no member")
 
 	page := filepath.Join(t.TempDir(), "audit.html")
 	picket(t, "audit", "verify", "--dir", c.Dir, "--report", page)

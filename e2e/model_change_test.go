@@ -97,7 +97,11 @@ func TestAChangeOfModelKeepsEveryRestriction(t *testing.T) {
 	t.Run("to another model under the old name", func(t *testing.T) {
 		service := embedtest.Start(t)
 		service.SetFault(otherModel)
-		_, s, _ := change(t, withEndpoint(t, service, 48))
+		c, s := startSite(t, smallClusterWith(withEndpoint(t, service, 48)))
+		picketFails(t, "--embed-again", "restore", "--dir", c.Dir, backup)
+		mustRun(t, "catch-up", "--dir", c.Dir, old)
+		mustRun(t, "release", "--dir", c.Dir)
+		c.WaitReady()
 		_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Text: "flood", Mode: byVector})
 		require.ErrorContains(t, err, "another model")
 	})

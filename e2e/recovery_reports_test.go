@@ -84,6 +84,7 @@ func TestADayWithoutSearchesPassesItsAudit(t *testing.T) {
 	c, s := startSmallSite(t)
 	s.share("ana", doc("d", "flood"))
 	require.Contains(t, mustRun(t, "audit", "verify", "--dir", c.Dir), "PASS")
+	require.Contains(t, mustRun(t, "audit", "verify", "--dir", c.Dir, "--to", time.Now().Format(time.RFC3339Nano)), "PASS")
 	picketFails(t, "", "audit", "verify", "--dir", c.Dir, "--from", time.Now().Add(time.Hour).Format(time.RFC3339))
 }
 
@@ -95,8 +96,8 @@ func TestTheAuditFollowsAClaimThroughItsMergesAndItsNewNumber(t *testing.T) {
 		mustRun(t, "import", "--dir", c.Dir, "--source", "claims", inputFile(t, "batch.jsonl", lines...))
 	}
 	readers := []string{"ana", "ben", "cleo", "dee"}
-	for i, id := range []string{"DUP-1", "CLM-1", "CLM-1", "NEW-1"} {
-		s.permit("doc:" + id + " viewer user:" + readers[i])
+	for _, reader := range readers {
+		s.permit("doc:DUP-1 viewer user:"+reader, "doc:DUP-2 viewer user:"+reader, "doc:CLM-1 viewer user:"+reader, "doc:NEW-1 viewer user:"+reader)
 	}
 	load(`{"id": "DUP-1", "text": "A heart condition."}`, `{"id": "DUP-2", "text": "A photograph."}`, `{"id": "CLM-1", "text": "A pipe burst."}`)
 	require.NotNil(t, s.get("ana", "DUP-1"))
@@ -112,7 +113,9 @@ func TestTheAuditFollowsAClaimThroughItsMergesAndItsNewNumber(t *testing.T) {
 		who, changes := mustRun(t, "audit", "who", "--dir", c.Dir, "--doc", id), mustRun(t, "audit", "changes", "--dir", c.Dir, "doc:"+id)
 		for _, reader := range readers {
 			require.Contains(t, who, reader, id)
-			require.Contains(t, changes, "user:"+reader, id)
+		}
+		for _, other := range []string{"DUP-1", "CLM-1", "NEW-1"} {
+			require.Regexp(t, "granted +doc:"+other, changes, id)
 		}
 	}
 	require.NotContains(t, mustRun(t, "audit", "who", "--dir", c.Dir, "--doc", "DUP-2"), "ben", "he read the claim before that text came")

@@ -124,9 +124,9 @@ func TestOnlyAGatewaysSecretOpensASealedAccess(t *testing.T) {
 	sealed, err := access.Seal(older)
 	require.NoError(t, err)
 	require.NotContains(t, string(sealed), access.Key)
-	opened, err := unseal(sealed, [][]byte{newer, older})
+	opened, err := Unseal(sealed, [][]byte{newer, older})
 	require.Equal(t, access, opened, err)
-	_, err = unseal(sealed, [][]byte{newer})
+	_, err = Unseal(sealed, [][]byte{newer})
 	require.Error(t, err)
 }
 

@@ -70,7 +70,7 @@ func checkSameModel(ctx context.Context, s *operator.Session, m *Manifest) error
 	if to.URL == "" || newReembedder(s, m, false) != nil {
 		return nil
 	}
-	if known, err := readRecord(ctx, s, token.Permissions, keys.ModelKey(to.Space.String())); known == "" {
+	if known, err := readRecord(ctx, s, token.Permissions, keys.ModelKey(to.String())); known == "" {
 		return err
 	}
 	brief, cancel := context.WithTimeout(ctx, modelCheckTimeout)

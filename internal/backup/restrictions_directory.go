@@ -57,9 +57,9 @@ func (l *lister) listTheirName(n *news, base, ours, theirs string) {
 
 // describesOurRecord reports whether a key of the directory's goes with a record that both clusters have changed, and that stays ours.
 func (n *news) describesOurRecord(d difference) bool {
-	key := string(keys.DirectoryRecordKey(scim.DescribedRecord(d.key, cmp.Or(d.theirs, d.base).GetValue())))
-	_, differs := n.changed[key]
-	return differs && n.edits.clients[key]
+	key := keys.DirectoryRecordKey(scim.DescribedRecord(d.key, cmp.Or(d.theirs, d.base).GetValue()))
+	_, differs := n.changed[string(key)]
+	return keys.BucketOf(d.key) == keys.Directory && differs && n.edits.clients[string(key)]
 }
 
 // withoutStandingMembers leaves out the lines that would have the directory forget a membership which still stands here.

@@ -33,7 +33,7 @@ func (l *lister) listRecords(n *news) error {
 		hasImported = hasImported || strings.HasPrefix(key, string(keys.ImportedPrefix))
 	}
 	for _, d := range n.under(hasPrefix(carried[n.of]...)) {
-		if n.of == token.Permissions && isOfDepartures(d.key) || keys.BucketOf(d.key) == keys.Directory && n.describesOurRecord(d) {
+		if n.of == token.Permissions && isOfDepartures(d.key) || n.describesOurRecord(d) {
 			continue
 		}
 		r := restriction{Kind: kindRecord, Store: n.of, Key: d.key, Value: d.theirs.GetValue(), Replaces: d.base.GetValue()}

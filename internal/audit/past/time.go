@@ -103,3 +103,9 @@ func (l Log) RevisionAt(ctx context.Context, within Span, micros int64) (uint64,
 	}
 	return before, nil
 }
+
+// BeginsAfter reports whether the first change after a span's first revision is later than a time, or there is none.
+func (l Log) BeginsAfter(ctx context.Context, within Span, micros int64) (bool, error) {
+	first, err := l.next(ctx, within.First, within.Last)
+	return first == nil || first.Time > micros, err
+}

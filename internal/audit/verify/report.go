@@ -26,7 +26,7 @@ const (
 	Unread     Kind = "unread"      // a trail or its anchor could not be had
 	WentBack   Kind = "went-back"   // a store has lost writes since, so the snapshot names nothing
 	Aged       Kind = "aged"        // the range begins before the history that is kept
-	Empty      Kind = "empty"       // the range has yet to begin, or none of its responses could be checked
+	Empty      Kind = "empty"       // the cluster did not run in the range, or none of its responses could be checked
 )
 
 var kinds = []Kind{Leak, WrongText, WrongCount, Stale, Torn, Edit, Gap, Unread, WentBack, Aged, Empty}
@@ -94,9 +94,9 @@ func (t *tally) find(kind Kind, where, format string, args ...any) {
 }
 
 // report passes a range in which nobody was answered, since the anchors show that the trails are whole.
-// isAhead says that the range has yet to begin.
-func (t *tally) report(took time.Duration, isAhead bool) *Report {
-	if t.r.Responses == 0 && len(t.r.Counts) == 0 && (isAhead || t.r.TooOld > 0) {
+// isOutside says that the cluster did not run in the range.
+func (t *tally) report(took time.Duration, isOutside bool) *Report {
+	if t.r.Responses == 0 && len(t.r.Counts) == 0 && (isOutside || t.r.TooOld > 0) {
 		t.find(Empty, "all gateways", "NOTHING CHECKED: the trails hold no response in this range that can be checked")
 	}
 	t.r.Passed, t.r.Seconds = len(t.r.Counts)+len(t.r.Uncertain) == 0, took.Seconds()

@@ -117,7 +117,17 @@ func attempt(ctx context.Context, s *operator.Session, opts Options, skip float6
 	if err := v.run(ctx); err != nil {
 		return nil, err
 	}
-	return v.tally.report(time.Since(began), v.from > began.UnixMicro()), nil
+	isOutside, err := v.isOutsideLife(ctx, began)
+	return v.tally.report(time.Since(began), isOutside), err
+}
+
+// isOutsideLife reports whether a range without responses has yet to begin, or ends before the cluster's history does.
+func (v *verifier) isOutsideLife(ctx context.Context, now time.Time) (bool, error) {
+	if isAhead := v.from > now.UnixMicro(); isAhead || v.tally.r.Responses > 0 || v.To.IsZero() {
+		return isAhead, nil
+	}
+	h := v.stores[token.Versions]
+	return h.log.BeginsAfter(ctx, past.Span{First: h.keptAfter, Last: h.newestKnown()}, v.to)
 }
 
 func (v *verifier) run(ctx context.Context) error {

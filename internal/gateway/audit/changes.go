@@ -83,11 +83,9 @@ func (s *Service) listChanges(
 	if err != nil {
 		return nil, err
 	}
-	var ofDocument lineage
-	if doc, isDocument := strings.CutPrefix(req.Name, "doc:"); isDocument && doc != "" {
-		if ofDocument, err = s.lineageOf(ctx, trail.Token(at.End).Pair[token.Versions].Revision, doc); err != nil {
-			return nil, err
-		}
+	ofDocument, err := s.lineageOfName(ctx, trail.Token(at.End), req.Name)
+	if err != nil {
+		return nil, err
 	}
 	var feeds [2]*changeFeed
 	for _, of := range token.Stores {
@@ -130,14 +128,18 @@ func (s *Service) listChanges(
 			return nil, err
 		}
 		resp.Changes = append(resp.Changes, slices.DeleteFunc(found, func(c *picketv1.RecordedChange) bool {
-			isNamed := req.Name == "" || c.Object == req.Name || c.Subject == req.Name
-			return !isNamed && !ofDocument.hasRow(c) && !leaves(c, req.Name) && !departed.isLiftedBy(change, c)
+			return !concerns(c, req.Name) && !ofDocument.hasRow(c) && !departed.isLiftedBy(change, c)
 		})...)
 	}
 	at.After = []uint64{feeds[0].position(), feeds[1].position()}
 	encoded, err := at.MarshalVT()
 	resp.NextPageToken = base64.RawURLEncoding.EncodeToString(encoded)
 	return resp, err
+}
+
+// concerns holds for every row if there is no name.
+func concerns(c *picketv1.RecordedChange, name string) bool {
+	return name == "" || c.Object == name || c.Subject == name || leaves(c, name)
 }
 
 func (s *Service) logOf(of token.Store, at token.Token) past.Log {

@@ -35,6 +35,15 @@ func (s *Service) lineageOf(ctx context.Context, atLeast uint64, id string) (lin
 	return all, tracer.Err()
 }
 
+// lineageOfName takes a "type:id", and returns nil unless that is a document's.
+func (s *Service) lineageOfName(ctx context.Context, at token.Token, name string) (lineage, error) {
+	id, isDocument := strings.CutPrefix(name, "doc:")
+	if !isDocument || id == "" {
+		return nil, nil
+	}
+	return s.lineageOf(ctx, at.Pair[token.Versions].Revision, id)
+}
+
 // ids has each once, in order.
 func (l lineage) ids() (ids []string) {
 	seen := map[string]bool{}

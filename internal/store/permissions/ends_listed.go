@@ -31,7 +31,8 @@ func (w *writer) listIfUnderPassedEnd(change *picketv1.PermissionChange) (follow
 				end.dropRequest(other)
 			}
 		}
-		isNew := change.GetAdd() != nil && grant.grants() && grant.has(source) && !(was.grants() && was.has(source))
+		hadRow := was.grants() && was.has(source)
+		isNew := change.GetAdd() != nil && grant.grants() && grant.has(source) && !hadRow
 		isSilent := row.Until == nil && !row.NeverEnds && len(change.ExportedFrom) == 0
 		if isNew && isSilent && source != keys.ByHand && w.hasEnded(grant.fact) {
 			end.deferEdit(edit{source: source}, pinned)
