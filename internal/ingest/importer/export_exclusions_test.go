@@ -93,9 +93,11 @@ func checkExportedEnd(t *testing.T, isFed bool) {
 		}},
 	}}})
 	require.NoError(t, err)
+	exported := old.export()
+	old.accepts("sync", old.fileWithUntil(fed)...) // so that the feed's end lies beneath the person's in both clusters
 	for _, command := range list("import", "sync") {
 		w := newWorld(t)
-		w.accepts(command, w.rawFile(old.export())...)
+		w.accepts(command, w.rawFile(exported)...)
 		w.accepts("sync", w.fileWithUntil(fed)...)
 		require.Contains(t, w.export(), ended)
 		require.Equal(t, withoutSources(old.export()), withoutSources(w.export()), "the feed may have taken the grant over")
