@@ -2,9 +2,11 @@ package permissions
 
 import (
 	"cmp"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A source that begins to grant a row after its end has passed asks for access that it doesn't get, as when a contractor is
@@ -33,13 +35,19 @@ func (w *writer) listIfUnderPassedEnd(change *picketv1.PermissionChange) (follow
 		}
 		hadRow := was.grants() && was.has(source)
 		isNew := change.GetAdd() != nil && grant.grants() && grant.has(source) && !hadRow
-		isSilent := row.Until == nil && !row.NeverEnds && len(change.ExportedFrom) == 0
+		isSilent := row.Until == nil && !row.NeverEnds && !w.req.Exported && !end.hasWordOf(source)
 		if isNew && isSilent && source != keys.ByHand && w.hasEnded(grant.fact) {
 			end.deferEdit(edit{source: source}, pinned)
 			w.noteDeferred(end, source)
 		}
 		w.store(before, end)
 	}
+}
+
+// hasWordOf reports whether a source has named an end for the row. A load sends that apart from its grant.
+func (s *slot) hasWordOf(source string) bool {
+	isIts := func(claim *wire.PermissionPin_Wish) bool { return claim.Source == source }
+	return s.has(source) || s.requestOf(source) != nil || slices.ContainsFunc(s.pin.GetBeneath(), isIts)
 }
 
 // asksPastEnd reports whether a change only says that its source lacks the row of an end, for which it has such a request.
