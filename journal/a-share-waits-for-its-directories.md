@@ -26,9 +26,10 @@ On real Samba with the default intervals, six new files were served after 5.4 to
 The wait hid the failures of the walks beside it. After a refused login the connector closed nothing more, and went on blaming the directory. A failed walk now ends the wait.
 And `status` named a directory that had long answered, if the share's connector had died waiting. It now reads the answers.
 
-## The other order is open
+## The other order
 
-A file is closed to a group while the share's connector is away, and somebody then joins the group. [She is served it](../faults/connect/joiner-reads-file-closed-to-her-new-group.py) until the share is read or its lease ends.
+This [has since been mended](a-joiner-waits-for-the-shares.md).
+A file is closed to a group while the share's connector is away, and somebody then joins the group. She was served it until the share is read or its lease ends.
 The mirror of this rule would mend it: a directory adds no member until each share has been walked again. Then one dead share would keep every new colleague out of all the others, and each side would have to answer while it waits. It was not built.
 
 ## Samba's Unix list

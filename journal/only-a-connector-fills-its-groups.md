@@ -34,8 +34,8 @@ It needs no read, but for one of the note when a gate is removed. The share stil
 Two kinds of group are left out: a file server's own, which people must fill, and the directory's records of names, which grant nothing.
 
 The price: a revocation is undone with `picket lift`, and no longer with `picket grant`. A feed with one such row fails.
-A key with `lift` can still pass for a connector by calling the API under its source. Telling them apart would take a scope of its own.
-It gains no access by that: it may retire the source, remove its gates, and grant whatever a directory's group is granted.
+A key with `lift` could pass for a connector by calling the API under its source, until [that got a scope of its own](bugs/lift-key-passes-for-the-connector.md).
+It gained no access by that: it may retire the source, remove its gates, and grant whatever a directory's group is granted.
 
 **The copy and erasure.** A partly retracted file stays whole in the connector's copy. Only a purge promises erasure, and it retracts the whole document, whose file the next pass empties.
 Another file that repeats its sentences is a document of its own, which the receipt doesn't cover.

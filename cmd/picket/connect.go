@@ -40,7 +40,7 @@ even if this command has died. People's walls, retractions and holds lie on top.
 A share opens nothing until its directory has been read again, so keep the directory's command running.
 
 The account is $PICKET_SOURCE_USER, with $PICKET_SOURCE_PASSWORD or the file $PICKET_SOURCE_PASSWORD_FILE.
-The key needs the scopes documents, permissions and lift. After an interruption, run the same command again.`,
+The key needs the scopes documents, permissions, lift and connect. After an interruption, run the same command again.`,
 		Example: "  picket connect --dir DIR --source staff ldaps://dc.corp.example/DC=corp,DC=example\n" +
 			"  picket connect --dir DIR --source claims smb://files.corp.example/claims",
 		Args: cobra.ExactArgs(1),

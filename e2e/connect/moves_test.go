@@ -40,6 +40,7 @@ var moves = []story{
 	{"AnEmptiedFolderHoldsBackOnlyItself", anEmptiedFolderHoldsBackOnlyItself},
 	{"AServersNamesAreTakenAsTheyAre", aServersNamesAreTakenAsTheyAre},
 	{"AFailedClosingIsToldAtOnce", aFailedClosingIsToldAtOnce},
+	{"AnEmptiedFileHoldsUpNothing", anEmptiedFileHoldsUpNothing},
 	{"AChosenFolderShedsNoGate", aChosenFolderShedsNoGate},
 }
 
@@ -575,4 +576,14 @@ func anEmptiedFolderHoldsBackOnlyItself(s *site, _ company) {
 		require.ErrorContains(s.t, err, []string{"is there, but empty", "files are gone"}[i])
 		s.requireWalled("open/"+folder+"/offer.txt", "open/jones.txt")
 	}
+}
+
+func anEmptiedFileHoldsUpNothing(s *site, _ company) {
+	s.write("todo.txt", secret, "")
+	s.write("stays.txt", about("stays"), "")
+	s.pass()
+	s.write("todo.txt", "", "")
+	s.write("new.txt", letter, "")
+	s.pass()
+	require.Equal(s.t, letter, s.served("ana", "todo.txt")+s.served("ana", "new.txt"))
 }

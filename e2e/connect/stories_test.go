@@ -52,6 +52,8 @@ var stories = []story{
 	{"ADenyDoesNotWaitForAListing", aDenyDoesNotWaitForAListing},
 	{"OddRulesOpenNoMoreThanTheServer", oddRulesOpenNoMoreThanTheServer},
 	{"SambasDiskHasItsSay", sambasDiskHasItsSay},
+	{"AJoinerGetsNothingThatHerGroupHasLost", aJoinerGetsNothingThatHerGroupHasLost},
+	{"AnOvertakenConnectorOpensNothing", anOvertakenConnectorOpensNothing},
 	{"APurgeReachesTheCopy", aPurgeReachesTheCopy},
 	{"OnlyTheConnectorOpensItsRules", onlyTheConnectorOpensItsRules},
 	{"AnExportServesNothingUntilItIsConnected", anExportServesNothingUntilItIsConnected},
@@ -93,6 +95,7 @@ func rulesAreSharedAndReadOnlyTheirFiles(s *site, c company) {
 	s.pass()
 	s.domain.SetMember("temps", "ben", false)
 	s.readDirectory()
+	s.pass()
 	require.NotEmpty(t, s.served("ben", "0/0.txt"))
 	require.NotEmpty(t, s.served("ben", "moved.txt"))
 
@@ -244,6 +247,8 @@ type meddler struct {
 	locked []string
 	// inAwait comes before each wait for the index.
 	inAwait func()
+	// inPut comes before each put.
+	inPut func()
 	// These are the connector's too. asSamba leaves out --windows.
 	warn        func(error)
 	maxRemovals *int
@@ -302,6 +307,13 @@ func (c meddlingCluster) ListPermissions(ctx context.Context, req *picketv1.List
 		c.m.inListing()
 	}
 	return c.Cluster.ListPermissions(ctx, req)
+}
+
+func (c meddlingCluster) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error) {
+	if c.m.inPut != nil {
+		c.m.inPut()
+	}
+	return c.Cluster.PutDocuments(ctx, req)
 }
 
 func (c meddlingCluster) AwaitIndex(ctx context.Context, req *picketv1.AwaitIndexRequest) (*picketv1.AwaitIndexResponse, error) {
@@ -707,7 +719,9 @@ func anExportServesNothingUntilItIsConnected(s *site, c company) {
 func anotherDomainEntersOnlyByAFreshTrust(s *site, _ company) {
 	const other = "S-1-5-21-7-8-9"
 	t, req := s.t, &picketv1.WritePermissionsRequest{Source: connect.RuleSource}
-	for group, member := range map[string]string{connect.Everyone: connect.Principal(other), connect.Principal(other): "user:zed"} {
+	for group, member := range map[string]string{
+		connect.Everyone: connect.Principal(other), connect.Principal(other): "user:zed", connect.Visitors(other, sambatest.SID): connect.Principal(other),
+	} {
 		row := &picketv1.Relationship{Object: group, Relation: "member", Subject: member}
 		req.Changes = append(req.Changes, &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: row}})
 	}
@@ -720,6 +734,7 @@ func anotherDomainEntersOnlyByAFreshTrust(s *site, _ company) {
 
 	endTrust := s.domain.Trust(other)
 	s.readDirectory()
+	s.pass()
 	require.Equal(t, letter, s.served("zed", "a.txt"))
 	sambatest.OutwaitLease(t, s.client, "staff", func(flags ...string) ([]byte, error) {
 		out, err := s.tryDirectory(flags...)

@@ -154,7 +154,7 @@ func (s *site) deleteAll(flags ...string) {
 
 // One source can't be reached, so its connector keeps trying. The other's exits with 1, as for a refused login.
 func (s *site) connect() {
-	key := strings.TrimSpace(s.picket("key", "create", "--scope", "documents,permissions,lift", "connect"))
+	key := strings.TrimSpace(s.picket("key", "create", "--scope", "documents,permissions,lift,connect", "connect"))
 	run(s.t, "", "kubectl", "create", "secret", "generic", "login", "--from-literal=key="+key, "--from-literal=user=reader", "--from-literal=password=words")
 	address := "ldaps://" + bridge + "/DC=corp"
 	s.apply("connectors.staff.secret=login", "connectors.staff.args={"+address+"}",

@@ -36,7 +36,7 @@ func TestOpenLDAP(t *testing.T) {
 	s.key = strings.TrimSpace(s.picket("key", "create", "--scope", "permissions", "weak"))
 	_, err := s.tryPass()
 	require.ErrorContains(t, err, "the scope lift")
-	s.key = strings.TrimSpace(s.picket("key", "create", "--scope", "documents,permissions,lift", "connect"))
+	s.key = strings.TrimSpace(s.picket("key", "create", "--scope", "documents,permissions,lift,connect", "connect"))
 	report := s.pass()
 	require.Equal(t, 606, report.Counts["accounts"])
 	require.Len(t, report.ClosedMore, 1)

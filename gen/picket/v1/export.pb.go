@@ -183,7 +183,11 @@ type ListPermissionsResponse struct {
 	DatesMissingRows bool        `protobuf:"varint,20,opt,name=dates_missing_rows,json=datesMissingRows,proto3" json:"dates_missing_rows,omitempty"`
 	Departures       *Departures `protobuf:"bytes,21,opt,name=departures,proto3" json:"departures,omitempty"`
 	// With with_sources, the exported_pin of each viewer, member, parent and clearance that has one. A parent's folder is picket-any.
-	Pins          []*PermissionChange `protobuf:"bytes,22,rep,name=pins,proto3" json:"pins,omitempty"`
+	Pins []*PermissionChange `protobuf:"bytes,22,rep,name=pins,proto3" json:"pins,omitempty"`
+	// A write may have note_swaps, and a connector's may follow a renamed user. That is so from protocol 9 on.
+	TakesNoteSwaps bool `protobuf:"varint,240,opt,name=takes_note_swaps,json=takesNoteSwaps,proto3" json:"takes_note_swaps,omitempty"`
+	// On the first page of only_notes: a time that the stores' clocks have passed. It is absent while they can't be compared.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,241,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +295,20 @@ func (x *ListPermissionsResponse) GetDepartures() *Departures {
 func (x *ListPermissionsResponse) GetPins() []*PermissionChange {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *ListPermissionsResponse) GetTakesNoteSwaps() bool {
+	if x != nil {
+		return x.TakesNoteSwaps
+	}
+	return false
+}
+
+func (x *ListPermissionsResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
 	}
 	return nil
 }
@@ -1010,7 +1028,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\tonly_held\x18\x03 \x01(\bR\bonlyHeld\x12\x1d\n" +
 	"\n" +
 	"only_notes\x18\x04 \x01(\bR\tonlyNotes\x12'\n" +
-	"\x0fonly_departures\x18\x05 \x01(\bR\x0eonlyDepartures\"\xf5\x04\n" +
+	"\x0fonly_departures\x18\x05 \x01(\bR\x0eonlyDepartures\"\xd1\x05\n" +
 	"\x17ListPermissionsResponse\x12=\n" +
 	"\vpermissions\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\vpermissions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
@@ -1024,7 +1042,9 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x15 \x01(\v2\x15.picket.v1.DeparturesR\n" +
 	"departures\x12/\n" +
-	"\x04pins\x18\x16 \x03(\v2\x1b.picket.v1.PermissionChangeR\x04pins\x1a>\n" +
+	"\x04pins\x18\x16 \x03(\v2\x1b.picket.v1.PermissionChangeR\x04pins\x12)\n" +
+	"\x10takes_note_swaps\x18\xf0\x01 \x01(\bR\x0etakesNoteSwaps\x12/\n" +
+	"\x04time\x18\xf1\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x1a>\n" +
 	"\x10SourceNotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x03\n" +
@@ -1152,29 +1172,30 @@ var file_picket_v1_export_proto_depIdxs = []int32{
 	12, // 4: picket.v1.ListPermissionsResponse.revoked:type_name -> picket.v1.PermissionChange
 	14, // 5: picket.v1.ListPermissionsResponse.departures:type_name -> picket.v1.Departures
 	12, // 6: picket.v1.ListPermissionsResponse.pins:type_name -> picket.v1.PermissionChange
-	10, // 7: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
-	11, // 8: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
-	7,  // 9: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	7,  // 10: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	15, // 11: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
-	16, // 12: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
-	0,  // 13: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
-	8,  // 14: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
-	15, // 15: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
-	15, // 16: picket.v1.StoredDocument.stayed_at:type_name -> google.protobuf.Timestamp
-	15, // 17: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
-	17, // 18: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	1,  // 19: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 20: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 21: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 22: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 23: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 24: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 7: picket.v1.ListPermissionsResponse.time:type_name -> google.protobuf.Timestamp
+	10, // 8: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
+	11, // 9: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
+	7,  // 10: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	7,  // 11: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	15, // 12: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 13: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
+	0,  // 14: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
+	8,  // 15: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
+	15, // 16: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
+	15, // 17: picket.v1.StoredDocument.stayed_at:type_name -> google.protobuf.Timestamp
+	15, // 18: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	17, // 19: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	1,  // 20: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 21: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 22: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 23: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 24: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 25: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	23, // [23:26] is the sub-list for method output_type
+	20, // [20:23] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }

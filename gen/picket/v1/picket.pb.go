@@ -144,7 +144,7 @@ func (x HeldChange_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeldChange_Reason.Descriptor instead.
 func (HeldChange_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{4, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type LoadOutcome_Kind int32
@@ -208,7 +208,7 @@ func (x LoadOutcome_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadOutcome_Kind.Descriptor instead.
 func (LoadOutcome_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type WritePermissionsRequest struct {
@@ -257,7 +257,9 @@ type WritePermissionsRequest struct {
 	// The load's rows are an export's, and so may change or end what an earlier export has relayed.
 	Exported bool `protobuf:"varint,15,opt,name=exported,proto3" json:"exported,omitempty"`
 	// Another cluster's, as ListPermissions gives them. They only close. With these, changes may be empty.
-	Departures    *Departures `protobuf:"bytes,16,opt,name=departures,proto3" json:"departures,omitempty"`
+	Departures *Departures `protobuf:"bytes,16,opt,name=departures,proto3" json:"departures,omitempty"`
+	// For picket connect, from protocol 9. The request fails unless all of these are made, in one step with its changes.
+	NoteSwaps     []*NoteSwap `protobuf:"bytes,240,rep,name=note_swaps,json=noteSwaps,proto3" json:"note_swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,75 @@ func (x *WritePermissionsRequest) GetDepartures() *Departures {
 	return nil
 }
 
+func (x *WritePermissionsRequest) GetNoteSwaps() []*NoteSwap {
+	if x != nil {
+		return x.NoteSwaps
+	}
+	return nil
+}
+
+// Replaces the note of a source whose name begins with "connect.".
+type NoteSwap struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The note that it replaces. Empty stands for none.
+	Expected      []byte `protobuf:"bytes,2,opt,name=expected,proto3" json:"expected,omitempty"`
+	Note          []byte `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteSwap) Reset() {
+	*x = NoteSwap{}
+	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteSwap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteSwap) ProtoMessage() {}
+
+func (x *NoteSwap) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteSwap.ProtoReflect.Descriptor instead.
+func (*NoteSwap) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NoteSwap) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *NoteSwap) GetExpected() []byte {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *NoteSwap) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
 // What revocations and ends have left on the things that moved from under them.
 type Departures struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +488,7 @@ type Departures struct {
 
 func (x *Departures) Reset() {
 	*x = Departures{}
-	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	mi := &file_picket_v1_picket_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +500,7 @@ func (x *Departures) String() string {
 func (*Departures) ProtoMessage() {}
 
 func (x *Departures) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	mi := &file_picket_v1_picket_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +513,7 @@ func (x *Departures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departures.ProtoReflect.Descriptor instead.
 func (*Departures) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Departures) GetTaken() []*Departures_Taken {
@@ -498,7 +569,7 @@ type PermissionChange struct {
 
 func (x *PermissionChange) Reset() {
 	*x = PermissionChange{}
-	mi := &file_picket_v1_picket_proto_msgTypes[2]
+	mi := &file_picket_v1_picket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +581,7 @@ func (x *PermissionChange) String() string {
 func (*PermissionChange) ProtoMessage() {}
 
 func (x *PermissionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[2]
+	mi := &file_picket_v1_picket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +594,7 @@ func (x *PermissionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionChange.ProtoReflect.Descriptor instead.
 func (*PermissionChange) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{2}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PermissionChange) GetRelayed() bool {
@@ -731,7 +802,7 @@ type CopyRestrictions struct {
 
 func (x *CopyRestrictions) Reset() {
 	*x = CopyRestrictions{}
-	mi := &file_picket_v1_picket_proto_msgTypes[3]
+	mi := &file_picket_v1_picket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +814,7 @@ func (x *CopyRestrictions) String() string {
 func (*CopyRestrictions) ProtoMessage() {}
 
 func (x *CopyRestrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[3]
+	mi := &file_picket_v1_picket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +827,7 @@ func (x *CopyRestrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRestrictions.ProtoReflect.Descriptor instead.
 func (*CopyRestrictions) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{3}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyRestrictions) GetFrom() string {
@@ -944,7 +1015,7 @@ type HeldChange struct {
 
 func (x *HeldChange) Reset() {
 	*x = HeldChange{}
-	mi := &file_picket_v1_picket_proto_msgTypes[4]
+	mi := &file_picket_v1_picket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1027,7 @@ func (x *HeldChange) String() string {
 func (*HeldChange) ProtoMessage() {}
 
 func (x *HeldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[4]
+	mi := &file_picket_v1_picket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1040,7 @@ func (x *HeldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldChange.ProtoReflect.Descriptor instead.
 func (*HeldChange) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{4}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeldChange) GetChange() *PermissionChange {
@@ -1012,7 +1083,7 @@ type CheckNamesRequest struct {
 
 func (x *CheckNamesRequest) Reset() {
 	*x = CheckNamesRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[5]
+	mi := &file_picket_v1_picket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1095,7 @@ func (x *CheckNamesRequest) String() string {
 func (*CheckNamesRequest) ProtoMessage() {}
 
 func (x *CheckNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[5]
+	mi := &file_picket_v1_picket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1108,7 @@ func (x *CheckNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckNamesRequest.ProtoReflect.Descriptor instead.
 func (*CheckNamesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{5}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckNamesRequest) GetNames() []string {
@@ -1065,7 +1136,7 @@ type CheckNamesResponse struct {
 
 func (x *CheckNamesResponse) Reset() {
 	*x = CheckNamesResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[6]
+	mi := &file_picket_v1_picket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1148,7 @@ func (x *CheckNamesResponse) String() string {
 func (*CheckNamesResponse) ProtoMessage() {}
 
 func (x *CheckNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[6]
+	mi := &file_picket_v1_picket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1161,7 @@ func (x *CheckNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckNamesResponse.ProtoReflect.Descriptor instead.
 func (*CheckNamesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{6}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckNamesResponse) GetUnknown() []*UnknownName {
@@ -1118,7 +1189,7 @@ type UnknownName struct {
 
 func (x *UnknownName) Reset() {
 	*x = UnknownName{}
-	mi := &file_picket_v1_picket_proto_msgTypes[7]
+	mi := &file_picket_v1_picket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1201,7 @@ func (x *UnknownName) String() string {
 func (*UnknownName) ProtoMessage() {}
 
 func (x *UnknownName) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[7]
+	mi := &file_picket_v1_picket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1214,7 @@ func (x *UnknownName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownName.ProtoReflect.Descriptor instead.
 func (*UnknownName) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{7}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnknownName) GetName() string {
@@ -1190,7 +1261,7 @@ type Relationship struct {
 
 func (x *Relationship) Reset() {
 	*x = Relationship{}
-	mi := &file_picket_v1_picket_proto_msgTypes[8]
+	mi := &file_picket_v1_picket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1273,7 @@ func (x *Relationship) String() string {
 func (*Relationship) ProtoMessage() {}
 
 func (x *Relationship) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[8]
+	mi := &file_picket_v1_picket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1286,7 @@ func (x *Relationship) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relationship.ProtoReflect.Descriptor instead.
 func (*Relationship) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relationship) GetObject() string {
@@ -1268,7 +1339,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_picket_v1_picket_proto_msgTypes[9]
+	mi := &file_picket_v1_picket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1351,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[9]
+	mi := &file_picket_v1_picket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1364,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Level) GetObject() string {
@@ -1341,7 +1412,7 @@ type WritePermissionsResponse struct {
 
 func (x *WritePermissionsResponse) Reset() {
 	*x = WritePermissionsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[10]
+	mi := &file_picket_v1_picket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1424,7 @@ func (x *WritePermissionsResponse) String() string {
 func (*WritePermissionsResponse) ProtoMessage() {}
 
 func (x *WritePermissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[10]
+	mi := &file_picket_v1_picket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1437,7 @@ func (x *WritePermissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePermissionsResponse.ProtoReflect.Descriptor instead.
 func (*WritePermissionsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WritePermissionsResponse) GetToken() string {
@@ -1439,7 +1510,7 @@ type PutDocumentsRequest struct {
 
 func (x *PutDocumentsRequest) Reset() {
 	*x = PutDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[11]
+	mi := &file_picket_v1_picket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1522,7 @@ func (x *PutDocumentsRequest) String() string {
 func (*PutDocumentsRequest) ProtoMessage() {}
 
 func (x *PutDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[11]
+	mi := &file_picket_v1_picket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1535,7 @@ func (x *PutDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*PutDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutDocumentsRequest) GetDocuments() []*Document {
@@ -1546,7 +1617,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_picket_v1_picket_proto_msgTypes[12]
+	mi := &file_picket_v1_picket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1629,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[12]
+	mi := &file_picket_v1_picket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1642,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{12}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Load) GetSource() string {
@@ -1708,7 +1779,7 @@ type FeedDate struct {
 
 func (x *FeedDate) Reset() {
 	*x = FeedDate{}
-	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1791,7 @@ func (x *FeedDate) String() string {
 func (*FeedDate) ProtoMessage() {}
 
 func (x *FeedDate) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1804,7 @@ func (x *FeedDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDate.ProtoReflect.Descriptor instead.
 func (*FeedDate) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedDate) GetAt() int64 {
@@ -1804,7 +1875,7 @@ type LoadOutcome struct {
 
 func (x *LoadOutcome) Reset() {
 	*x = LoadOutcome{}
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1887,7 @@ func (x *LoadOutcome) String() string {
 func (*LoadOutcome) ProtoMessage() {}
 
 func (x *LoadOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1900,7 @@ func (x *LoadOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadOutcome.ProtoReflect.Descriptor instead.
 func (*LoadOutcome) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LoadOutcome) GetKind() LoadOutcome_Kind {
@@ -1943,7 +2014,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2026,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2039,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Document) GetId() string {
@@ -2116,7 +2187,7 @@ type Quotation struct {
 
 func (x *Quotation) Reset() {
 	*x = Quotation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2199,7 @@ func (x *Quotation) String() string {
 func (*Quotation) ProtoMessage() {}
 
 func (x *Quotation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2212,7 @@ func (x *Quotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quotation.ProtoReflect.Descriptor instead.
 func (*Quotation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Quotation) GetFrom() string {
@@ -2170,7 +2241,7 @@ type EarlierReading struct {
 
 func (x *EarlierReading) Reset() {
 	*x = EarlierReading{}
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2253,7 @@ func (x *EarlierReading) String() string {
 func (*EarlierReading) ProtoMessage() {}
 
 func (x *EarlierReading) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2266,7 @@ func (x *EarlierReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading.ProtoReflect.Descriptor instead.
 func (*EarlierReading) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EarlierReading) GetTitle() string {
@@ -2228,7 +2299,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2311,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2324,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Chunk) GetText() string {
@@ -2298,7 +2369,7 @@ type PutDocumentsResponse struct {
 
 func (x *PutDocumentsResponse) Reset() {
 	*x = PutDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2381,7 @@ func (x *PutDocumentsResponse) String() string {
 func (*PutDocumentsResponse) ProtoMessage() {}
 
 func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2394,7 @@ func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PutDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutDocumentsResponse) GetToken() string {
@@ -2363,7 +2434,7 @@ type PatchDocumentsRequest struct {
 
 func (x *PatchDocumentsRequest) Reset() {
 	*x = PatchDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2446,7 @@ func (x *PatchDocumentsRequest) String() string {
 func (*PatchDocumentsRequest) ProtoMessage() {}
 
 func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2459,7 @@ func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PatchDocumentsRequest) GetPatches() []*Patch {
@@ -2429,7 +2500,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2512,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2525,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Patch) GetDocumentId() string {
@@ -2503,7 +2574,7 @@ type PatchDocumentsResponse struct {
 
 func (x *PatchDocumentsResponse) Reset() {
 	*x = PatchDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2586,7 @@ func (x *PatchDocumentsResponse) String() string {
 func (*PatchDocumentsResponse) ProtoMessage() {}
 
 func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2599,7 @@ func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PatchDocumentsResponse) GetToken() string {
@@ -2559,7 +2630,7 @@ type RetractDocumentsRequest struct {
 
 func (x *RetractDocumentsRequest) Reset() {
 	*x = RetractDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2642,7 @@ func (x *RetractDocumentsRequest) String() string {
 func (*RetractDocumentsRequest) ProtoMessage() {}
 
 func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2655,7 @@ func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetractDocumentsRequest) GetRetractions() []*Retraction {
@@ -2632,7 +2703,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2715,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2728,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Retraction) GetDocumentId() string {
@@ -2699,7 +2770,7 @@ type RetractDocumentsResponse struct {
 
 func (x *RetractDocumentsResponse) Reset() {
 	*x = RetractDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2782,7 @@ func (x *RetractDocumentsResponse) String() string {
 func (*RetractDocumentsResponse) ProtoMessage() {}
 
 func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2795,7 @@ func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetractDocumentsResponse) GetToken() string {
@@ -2756,7 +2827,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2839,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2852,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetExpiryRequest) GetDocumentIds() []string {
@@ -2828,7 +2899,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2911,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2924,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetExpiryResponse) GetToken() string {
@@ -2925,7 +2996,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3008,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3021,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SearchRequest) GetUser() string {
@@ -3119,7 +3190,7 @@ type Recency struct {
 
 func (x *Recency) Reset() {
 	*x = Recency{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3202,7 @@ func (x *Recency) String() string {
 func (*Recency) ProtoMessage() {}
 
 func (x *Recency) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3215,7 @@ func (x *Recency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recency.ProtoReflect.Descriptor instead.
 func (*Recency) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recency) GetKey() string {
@@ -3185,7 +3256,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3268,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3281,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Condition) GetEq() *structpb.Value {
@@ -3282,7 +3353,7 @@ type Within struct {
 
 func (x *Within) Reset() {
 	*x = Within{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3365,7 @@ func (x *Within) String() string {
 func (*Within) ProtoMessage() {}
 
 func (x *Within) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3378,7 @@ func (x *Within) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Within.ProtoReflect.Descriptor instead.
 func (*Within) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Within) GetFolders() []string {
@@ -3336,7 +3407,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3419,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3432,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Match) GetStart() uint32 {
@@ -3414,7 +3485,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3497,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3510,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SearchResponse) GetResults() []*Result {
@@ -3555,7 +3626,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3638,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3651,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stage) GetName() string {
@@ -3624,7 +3695,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3707,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3720,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Correction) GetTyped() string {
@@ -3683,7 +3754,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3766,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3779,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Facet) GetKey() string {
@@ -3749,7 +3820,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3832,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3845,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FacetValue) GetValue() string {
@@ -3818,7 +3889,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3901,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3914,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -3949,7 +4020,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4032,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4045,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -4010,7 +4081,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4093,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4106,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -4071,7 +4142,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4154,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4167,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -4135,7 +4206,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4218,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4231,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -4195,7 +4266,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4278,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4291,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -4260,7 +4331,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4343,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4356,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{44}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -4332,7 +4403,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4415,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4428,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{45}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -4380,7 +4451,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4463,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4476,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{46}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -4441,7 +4512,7 @@ type Departures_Taken struct {
 
 func (x *Departures_Taken) Reset() {
 	*x = Departures_Taken{}
-	mi := &file_picket_v1_picket_proto_msgTypes[47]
+	mi := &file_picket_v1_picket_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4524,7 @@ func (x *Departures_Taken) String() string {
 func (*Departures_Taken) ProtoMessage() {}
 
 func (x *Departures_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[47]
+	mi := &file_picket_v1_picket_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4537,7 @@ func (x *Departures_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departures_Taken.ProtoReflect.Descriptor instead.
 func (*Departures_Taken) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *Departures_Taken) GetObject() string {
@@ -4494,7 +4565,7 @@ type Departures_Leaver struct {
 
 func (x *Departures_Leaver) Reset() {
 	*x = Departures_Leaver{}
-	mi := &file_picket_v1_picket_proto_msgTypes[48]
+	mi := &file_picket_v1_picket_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4577,7 @@ func (x *Departures_Leaver) String() string {
 func (*Departures_Leaver) ProtoMessage() {}
 
 func (x *Departures_Leaver) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[48]
+	mi := &file_picket_v1_picket_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4590,7 @@ func (x *Departures_Leaver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departures_Leaver.ProtoReflect.Descriptor instead.
 func (*Departures_Leaver) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1, 1}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{2, 1}
 }
 
 func (x *Departures_Leaver) GetMember() string {
@@ -4548,7 +4619,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[53]
+	mi := &file_picket_v1_picket_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4631,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[53]
+	mi := &file_picket_v1_picket_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4644,7 @@ func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading_Passage.ProtoReflect.Descriptor instead.
 func (*EarlierReading_Passage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *EarlierReading_Passage) GetText() string {
@@ -4594,7 +4665,7 @@ var File_picket_v1_picket_proto protoreflect.FileDescriptor
 
 const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x04\n" +
+	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x92\x05\n" +
 	"\x17WritePermissionsRequest\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\achanges\x12\x1d\n" +
 	"\n" +
@@ -4617,8 +4688,14 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\bexported\x18\x0f \x01(\bR\bexported\x125\n" +
 	"\n" +
 	"departures\x18\x10 \x01(\v2\x15.picket.v1.DeparturesR\n" +
-	"departuresB\x17\n" +
-	"\x15_expected_source_note\"\xd6\x02\n" +
+	"departures\x123\n" +
+	"\n" +
+	"note_swaps\x18\xf0\x01 \x03(\v2\x13.picket.v1.NoteSwapR\tnoteSwapsB\x17\n" +
+	"\x15_expected_source_note\"R\n" +
+	"\bNoteSwap\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1a\n" +
+	"\bexpected\x18\x02 \x01(\fR\bexpected\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\xd6\x02\n" +
 	"\n" +
 	"Departures\x121\n" +
 	"\x05taken\x18\x01 \x03(\v2\x1b.picket.v1.Departures.TakenR\x05taken\x126\n" +
@@ -5062,173 +5139,175 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
 	(LoadOutcome_Kind)(0),            // 2: picket.v1.LoadOutcome.Kind
 	(*WritePermissionsRequest)(nil),  // 3: picket.v1.WritePermissionsRequest
-	(*Departures)(nil),               // 4: picket.v1.Departures
-	(*PermissionChange)(nil),         // 5: picket.v1.PermissionChange
-	(*CopyRestrictions)(nil),         // 6: picket.v1.CopyRestrictions
-	(*HeldChange)(nil),               // 7: picket.v1.HeldChange
-	(*CheckNamesRequest)(nil),        // 8: picket.v1.CheckNamesRequest
-	(*CheckNamesResponse)(nil),       // 9: picket.v1.CheckNamesResponse
-	(*UnknownName)(nil),              // 10: picket.v1.UnknownName
-	(*Relationship)(nil),             // 11: picket.v1.Relationship
-	(*Level)(nil),                    // 12: picket.v1.Level
-	(*WritePermissionsResponse)(nil), // 13: picket.v1.WritePermissionsResponse
-	(*PutDocumentsRequest)(nil),      // 14: picket.v1.PutDocumentsRequest
-	(*Load)(nil),                     // 15: picket.v1.Load
-	(*FeedDate)(nil),                 // 16: picket.v1.FeedDate
-	(*LoadOutcome)(nil),              // 17: picket.v1.LoadOutcome
-	(*Document)(nil),                 // 18: picket.v1.Document
-	(*Quotation)(nil),                // 19: picket.v1.Quotation
-	(*EarlierReading)(nil),           // 20: picket.v1.EarlierReading
-	(*Chunk)(nil),                    // 21: picket.v1.Chunk
-	(*PutDocumentsResponse)(nil),     // 22: picket.v1.PutDocumentsResponse
-	(*PatchDocumentsRequest)(nil),    // 23: picket.v1.PatchDocumentsRequest
-	(*Patch)(nil),                    // 24: picket.v1.Patch
-	(*PatchDocumentsResponse)(nil),   // 25: picket.v1.PatchDocumentsResponse
-	(*RetractDocumentsRequest)(nil),  // 26: picket.v1.RetractDocumentsRequest
-	(*Retraction)(nil),               // 27: picket.v1.Retraction
-	(*RetractDocumentsResponse)(nil), // 28: picket.v1.RetractDocumentsResponse
-	(*SetExpiryRequest)(nil),         // 29: picket.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),        // 30: picket.v1.SetExpiryResponse
-	(*SearchRequest)(nil),            // 31: picket.v1.SearchRequest
-	(*Recency)(nil),                  // 32: picket.v1.Recency
-	(*Condition)(nil),                // 33: picket.v1.Condition
-	(*Within)(nil),                   // 34: picket.v1.Within
-	(*Match)(nil),                    // 35: picket.v1.Match
-	(*SearchResponse)(nil),           // 36: picket.v1.SearchResponse
-	(*Stage)(nil),                    // 37: picket.v1.Stage
-	(*Correction)(nil),               // 38: picket.v1.Correction
-	(*Facet)(nil),                    // 39: picket.v1.Facet
-	(*FacetValue)(nil),               // 40: picket.v1.FacetValue
-	(*Result)(nil),                   // 41: picket.v1.Result
-	(*ContextChunk)(nil),             // 42: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 43: picket.v1.Citation
-	(*CheckRequest)(nil),             // 44: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 45: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 46: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 47: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 48: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 49: picket.v1.DecodeTokenResponse
-	(*Departures_Taken)(nil),         // 50: picket.v1.Departures.Taken
-	(*Departures_Leaver)(nil),        // 51: picket.v1.Departures.Leaver
-	nil,                              // 52: picket.v1.Departures.RulesEntry
-	nil,                              // 53: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 54: picket.v1.Document.MetadataEntry
-	nil,                              // 55: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 56: picket.v1.EarlierReading.Passage
-	nil,                              // 57: picket.v1.Chunk.MetadataEntry
-	nil,                              // 58: picket.v1.Patch.MetadataEntry
-	nil,                              // 59: picket.v1.Patch.MetadataListsEntry
-	nil,                              // 60: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 61: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 62: picket.v1.Result.MetadataEntry
-	nil,                              // 63: picket.v1.Result.MetadataListsEntry
-	nil,                              // 64: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 65: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 66: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 67: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 68: google.protobuf.ListValue
+	(*NoteSwap)(nil),                 // 4: picket.v1.NoteSwap
+	(*Departures)(nil),               // 5: picket.v1.Departures
+	(*PermissionChange)(nil),         // 6: picket.v1.PermissionChange
+	(*CopyRestrictions)(nil),         // 7: picket.v1.CopyRestrictions
+	(*HeldChange)(nil),               // 8: picket.v1.HeldChange
+	(*CheckNamesRequest)(nil),        // 9: picket.v1.CheckNamesRequest
+	(*CheckNamesResponse)(nil),       // 10: picket.v1.CheckNamesResponse
+	(*UnknownName)(nil),              // 11: picket.v1.UnknownName
+	(*Relationship)(nil),             // 12: picket.v1.Relationship
+	(*Level)(nil),                    // 13: picket.v1.Level
+	(*WritePermissionsResponse)(nil), // 14: picket.v1.WritePermissionsResponse
+	(*PutDocumentsRequest)(nil),      // 15: picket.v1.PutDocumentsRequest
+	(*Load)(nil),                     // 16: picket.v1.Load
+	(*FeedDate)(nil),                 // 17: picket.v1.FeedDate
+	(*LoadOutcome)(nil),              // 18: picket.v1.LoadOutcome
+	(*Document)(nil),                 // 19: picket.v1.Document
+	(*Quotation)(nil),                // 20: picket.v1.Quotation
+	(*EarlierReading)(nil),           // 21: picket.v1.EarlierReading
+	(*Chunk)(nil),                    // 22: picket.v1.Chunk
+	(*PutDocumentsResponse)(nil),     // 23: picket.v1.PutDocumentsResponse
+	(*PatchDocumentsRequest)(nil),    // 24: picket.v1.PatchDocumentsRequest
+	(*Patch)(nil),                    // 25: picket.v1.Patch
+	(*PatchDocumentsResponse)(nil),   // 26: picket.v1.PatchDocumentsResponse
+	(*RetractDocumentsRequest)(nil),  // 27: picket.v1.RetractDocumentsRequest
+	(*Retraction)(nil),               // 28: picket.v1.Retraction
+	(*RetractDocumentsResponse)(nil), // 29: picket.v1.RetractDocumentsResponse
+	(*SetExpiryRequest)(nil),         // 30: picket.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),        // 31: picket.v1.SetExpiryResponse
+	(*SearchRequest)(nil),            // 32: picket.v1.SearchRequest
+	(*Recency)(nil),                  // 33: picket.v1.Recency
+	(*Condition)(nil),                // 34: picket.v1.Condition
+	(*Within)(nil),                   // 35: picket.v1.Within
+	(*Match)(nil),                    // 36: picket.v1.Match
+	(*SearchResponse)(nil),           // 37: picket.v1.SearchResponse
+	(*Stage)(nil),                    // 38: picket.v1.Stage
+	(*Correction)(nil),               // 39: picket.v1.Correction
+	(*Facet)(nil),                    // 40: picket.v1.Facet
+	(*FacetValue)(nil),               // 41: picket.v1.FacetValue
+	(*Result)(nil),                   // 42: picket.v1.Result
+	(*ContextChunk)(nil),             // 43: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 44: picket.v1.Citation
+	(*CheckRequest)(nil),             // 45: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 46: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 47: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 48: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 49: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 50: picket.v1.DecodeTokenResponse
+	(*Departures_Taken)(nil),         // 51: picket.v1.Departures.Taken
+	(*Departures_Leaver)(nil),        // 52: picket.v1.Departures.Leaver
+	nil,                              // 53: picket.v1.Departures.RulesEntry
+	nil,                              // 54: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 55: picket.v1.Document.MetadataEntry
+	nil,                              // 56: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 57: picket.v1.EarlierReading.Passage
+	nil,                              // 58: picket.v1.Chunk.MetadataEntry
+	nil,                              // 59: picket.v1.Patch.MetadataEntry
+	nil,                              // 60: picket.v1.Patch.MetadataListsEntry
+	nil,                              // 61: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 62: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 63: picket.v1.Result.MetadataEntry
+	nil,                              // 64: picket.v1.Result.MetadataListsEntry
+	nil,                              // 65: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 66: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 67: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 68: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 69: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
-	5,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
-	4,  // 1: picket.v1.WritePermissionsRequest.departures:type_name -> picket.v1.Departures
-	50, // 2: picket.v1.Departures.taken:type_name -> picket.v1.Departures.Taken
-	52, // 3: picket.v1.Departures.rules:type_name -> picket.v1.Departures.RulesEntry
-	51, // 4: picket.v1.Departures.leavers:type_name -> picket.v1.Departures.Leaver
-	11, // 5: picket.v1.PermissionChange.add:type_name -> picket.v1.Relationship
-	11, // 6: picket.v1.PermissionChange.remove:type_name -> picket.v1.Relationship
-	12, // 7: picket.v1.PermissionChange.set_level:type_name -> picket.v1.Level
-	6,  // 8: picket.v1.PermissionChange.copy_restrictions:type_name -> picket.v1.CopyRestrictions
-	5,  // 9: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
-	1,  // 10: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
-	10, // 11: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	53, // 12: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
-	66, // 13: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
-	7,  // 14: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
-	11, // 15: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
-	66, // 16: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
-	66, // 17: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
-	18, // 18: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
-	15, // 19: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
-	16, // 20: picket.v1.Load.date:type_name -> picket.v1.FeedDate
-	2,  // 21: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	54, // 22: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
-	21, // 23: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	66, // 24: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	66, // 25: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	55, // 26: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	20, // 27: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	19, // 28: picket.v1.Document.quotations:type_name -> picket.v1.Quotation
-	56, // 29: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	57, // 30: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	17, // 31: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	24, // 32: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
-	58, // 33: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
-	59, // 34: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
-	27, // 35: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	66, // 36: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	60, // 37: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 38: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	61, // 39: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	34, // 40: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	32, // 41: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	67, // 42: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	68, // 43: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	67, // 44: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	67, // 45: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	67, // 46: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	67, // 47: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	33, // 48: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	41, // 49: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 50: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	39, // 51: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	38, // 52: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	37, // 53: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
-	40, // 54: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	62, // 55: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	35, // 56: picket.v1.Result.matches:type_name -> picket.v1.Match
-	35, // 57: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	63, // 58: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	64, // 59: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	42, // 60: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	65, // 61: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	43, // 62: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	18, // 63: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	66, // 64: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	68, // 65: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	68, // 66: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	33, // 67: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	68, // 68: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 69: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	8,  // 70: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	14, // 71: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	23, // 72: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
-	26, // 73: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	29, // 74: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	31, // 75: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	46, // 76: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	44, // 77: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	48, // 78: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	13, // 79: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	9,  // 80: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	22, // 81: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	25, // 82: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
-	28, // 83: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	30, // 84: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	36, // 85: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	47, // 86: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	45, // 87: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	49, // 88: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	79, // [79:89] is the sub-list for method output_type
-	69, // [69:79] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	6,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
+	5,  // 1: picket.v1.WritePermissionsRequest.departures:type_name -> picket.v1.Departures
+	4,  // 2: picket.v1.WritePermissionsRequest.note_swaps:type_name -> picket.v1.NoteSwap
+	51, // 3: picket.v1.Departures.taken:type_name -> picket.v1.Departures.Taken
+	53, // 4: picket.v1.Departures.rules:type_name -> picket.v1.Departures.RulesEntry
+	52, // 5: picket.v1.Departures.leavers:type_name -> picket.v1.Departures.Leaver
+	12, // 6: picket.v1.PermissionChange.add:type_name -> picket.v1.Relationship
+	12, // 7: picket.v1.PermissionChange.remove:type_name -> picket.v1.Relationship
+	13, // 8: picket.v1.PermissionChange.set_level:type_name -> picket.v1.Level
+	7,  // 9: picket.v1.PermissionChange.copy_restrictions:type_name -> picket.v1.CopyRestrictions
+	6,  // 10: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
+	1,  // 11: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
+	11, // 12: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
+	54, // 13: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	67, // 14: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
+	8,  // 15: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
+	12, // 16: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
+	67, // 17: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
+	67, // 18: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
+	19, // 19: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
+	16, // 20: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
+	17, // 21: picket.v1.Load.date:type_name -> picket.v1.FeedDate
+	2,  // 22: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
+	55, // 23: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	22, // 24: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
+	67, // 25: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	67, // 26: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	56, // 27: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	21, // 28: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	20, // 29: picket.v1.Document.quotations:type_name -> picket.v1.Quotation
+	57, // 30: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	58, // 31: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	18, // 32: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	25, // 33: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
+	59, // 34: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
+	60, // 35: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
+	28, // 36: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	67, // 37: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	61, // 38: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 39: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	62, // 40: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	35, // 41: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	33, // 42: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	68, // 43: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	69, // 44: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	68, // 45: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	68, // 46: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	68, // 47: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	68, // 48: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	34, // 49: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	42, // 50: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 51: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	40, // 52: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	39, // 53: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	38, // 54: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	41, // 55: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	63, // 56: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	36, // 57: picket.v1.Result.matches:type_name -> picket.v1.Match
+	36, // 58: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	64, // 59: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	65, // 60: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	43, // 61: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	66, // 62: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	44, // 63: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	19, // 64: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	67, // 65: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	69, // 66: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	69, // 67: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	34, // 68: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	69, // 69: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 70: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	9,  // 71: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	15, // 72: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	24, // 73: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
+	27, // 74: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	30, // 75: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	32, // 76: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	47, // 77: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	45, // 78: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	49, // 79: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	14, // 80: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	10, // 81: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	23, // 82: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	26, // 83: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
+	29, // 84: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	31, // 85: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	37, // 86: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	48, // 87: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	46, // 88: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	50, // 89: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	80, // [80:90] is the sub-list for method output_type
+	70, // [70:80] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -5237,7 +5316,7 @@ func file_picket_v1_picket_proto_init() {
 		return
 	}
 	file_picket_v1_picket_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[2].OneofWrappers = []any{
+	file_picket_v1_picket_proto_msgTypes[3].OneofWrappers = []any{
 		(*PermissionChange_Add)(nil),
 		(*PermissionChange_Remove)(nil),
 		(*PermissionChange_SetLevel)(nil),
@@ -5245,19 +5324,19 @@ func file_picket_v1_picket_proto_init() {
 		(*PermissionChange_Resume)(nil),
 		(*PermissionChange_CopyRestrictions)(nil),
 	}
-	file_picket_v1_picket_proto_msgTypes[9].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[15].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[21].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[24].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[30].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[33].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[10].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[16].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[22].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[25].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[31].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

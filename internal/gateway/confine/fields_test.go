@@ -42,6 +42,7 @@ var namesNothing = map[string]string{
 	"ListQuestionsRequest":            "totals_only unread",
 	"Load": "copied_since_recorded history_digest moves_settled only_expiries only_moves patched_keys reinstate_through reinstate_unknown " +
 		"reinstate_unknown_through reports_ended rerunnable restrictions_copied stale",
+	"NoteSwap":                "expected note",
 	"Patch":                   "expected_version metadata metadata_lists remove",
 	"PatchDocumentsRequest":   "request_id touches",
 	"PermissionChange":        "missing relayed exported_from exported_pin",

@@ -108,6 +108,9 @@ func (n *names) addPermissions(req *picketv1.WritePermissionsRequest) {
 	if !req.Lift || len(req.SourceNote) > 0 || req.ExportId != "" {
 		n.sources = append(n.sources, req.Source)
 	}
+	for _, swap := range req.NoteSwaps {
+		n.sources = append(n.sources, swap.GetSource())
+	}
 	for _, taken := range req.Departures.GetTaken() {
 		n.objects = append(n.objects, taken.GetObject())
 	}

@@ -30,6 +30,8 @@ const (
 	Admin       = "admin"
 	// Lift opens no call. It lets a permission write lift a wall, a level or a suspension.
 	Lift = "lift"
+	// Connect opens no call either. With Lift, it lets a permission write speak for a connected source.
+	Connect = "connect"
 )
 
 // These are where a gateway serves the Model Context Protocol and SCIM. Each counts as one procedure.
@@ -38,7 +40,7 @@ const (
 	SCIMPath = "/scim/v2"
 )
 
-var scopes = []string{Search, Permissions, Lift, Documents, Audit, Kept, Watch, Admin}
+var scopes = []string{Search, Permissions, Lift, Connect, Documents, Audit, Kept, Watch, Admin}
 
 // Scopes returns all the scopes.
 func Scopes() []string { return slices.Clone(scopes) }
@@ -224,9 +226,19 @@ func (c *Caller) judgeKey(value []byte) error {
 	if key.Revoked {
 		return errInvalid("the key is revoked")
 	}
-	c.Scopes, c.User, c.value = key.Scopes, key.User, value
+	c.Scopes, c.User, c.value = scopesOf(&key), key.User, value
 	c.Confinement, c.Folders = confinementOfWriter(&key), key.SearchedFolders
 	return nil
+}
+
+// scopesOf adds Connect to a key of release 0.4.0 that has all three scopes which its connectors needed.
+// Otherwise an upgrade would keep those from closing anything.
+func scopesOf(key *wire.KeyRecord) []string {
+	lacks := func(scope string) bool { return !slices.Contains(key.Scopes, scope) }
+	if key.KnowsConnect || key.Source != "" || slices.ContainsFunc([]string{Documents, Permissions, Lift}, lacks) {
+		return key.Scopes
+	}
+	return sortedSet(append([]string{Connect}, key.Scopes...))
 }
 
 // Allow refuses a caller that lacks a right. It looks at fresh

@@ -26,6 +26,9 @@ func Narrow(key, ours, later []byte) ([]byte, error) {
 		return ours, nil // another key of the same name
 	}
 	our.Revoked = our.Revoked || their.Revoked
+	if their.KnowsConnect {
+		our.Scopes, our.KnowsConnect = scopesOf(&our), true
+	}
 	switch {
 	case slices.Contains(their.Scopes, Admin):
 	case slices.Contains(our.Scopes, Admin):

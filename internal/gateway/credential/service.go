@@ -19,6 +19,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -98,6 +99,7 @@ func (s *Service) createKey(
 	secret := s.deriveSecret(req, old.GetHash())
 	key := &wire.KeyRecord{
 		Scopes: sortedSet(req.Scopes), User: req.User, SearchedFolders: searchedFoldersOf(req), Created: time.Now().UnixMicro(),
+		KnowsConnect: protocol.InForce(wire.MendsProtocol),
 	}
 	key.Hash = hashFor(cluster.HashKey(secret), key.SearchedFolders)
 	if to := req.Confinement; len(to.GetPrefixes()) > 0 {
@@ -176,7 +178,7 @@ func (s *Service) SetKeyScopes(
 	case key.Revoked:
 		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the key %q is revoked for good", req.Name)
 	}
-	key.Scopes = sortedSet(req.Scopes)
+	key.Scopes, key.KnowsConnect = sortedSet(req.Scopes), protocol.InForce(wire.MendsProtocol)
 	saved, err := s.save(ctx, req.Name, key, stored)
 	return &picketv1.SetKeyScopesResponse{Token: saved}, err
 }
@@ -228,7 +230,7 @@ func (s *Service) ListKeys(ctx context.Context, _ *picketv1.ListKeysRequest) (*p
 			var key wire.KeyRecord
 			err = cmp.Or(err, key.UnmarshalVT(op.Value))
 			resp.Keys = append(resp.Keys, &picketv1.Key{
-				Name: name, Scopes: key.Scopes, User: key.User, Revoked: key.Revoked, Confinement: confinementOf(&key),
+				Name: name, Scopes: scopesOf(&key), User: key.User, Revoked: key.Revoked, Confinement: confinementOf(&key),
 				Created: timestamppb.New(time.UnixMicro(key.Created)),
 			})
 		} else {

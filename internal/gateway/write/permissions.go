@@ -51,6 +51,7 @@ func (svc *Service) writePermissions(
 	if protocol.InForce(wire.RulesProtocol) { // a replica of release 0.3.1 stops at this field
 		cmd.PastTime = svc.Follower.Fencer.PastTime()
 	}
+	cmd.LacksConnect = protocol.InForce(wire.MendsProtocol) && keys.IsConnectorsSource(req.Source) && !credential.Of(ctx).Has(credential.Connect)
 	if own := credential.Of(ctx).Confinement; own != nil {
 		cmd.Confined, cmd.OwnPrefixes = true, own.Prefixes
 	}

@@ -1,13 +1,13 @@
 // Package connect keeps a cluster in step with a source that has its own permissions, such as a file share or a directory.
 //
 // Each kind of source is a folder below this one, and implements [Source]. This package has what they share: the loop,
-// the names of principals (names.go), the lease by which lag closes (lease.go), and the order of openings (order.go).
+// the names of principals (names.go), the lease by which lag closes (lease.go), the order of openings (order.go), and the turn
+// that keeps two connectors of one source apart (turn.go).
 package connect
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"time"
 
@@ -19,7 +19,8 @@ import (
 type Source interface {
 	// Pass reads the source, and makes the cluster agree with it. It writes what closes before what opens, and may be
 	// killed at any point. It returns no error only if all that it could not read is closed, and listed in the report.
-	Pass(ctx context.Context) (*Report, error)
+	// All its writes go through the turn.
+	Pass(ctx context.Context, turn *Turn) (*Report, error)
 	// Leased returns the memberships that hold for as long as the source is fresh. The first is of its Lease.
 	Leased() []Membership
 }
@@ -51,31 +52,40 @@ type Config struct {
 // ErrLogin marks a login that the source has refused. It ends the loop, since repeats would lock the account.
 var ErrLogin = errors.New("the login was refused")
 
-// Once makes one pass, and then renews the source's lease.
+// Once makes a pass, and further ones for as long as a directory's openings wait for the shares.
 func Once(ctx context.Context, config Config, source Source) (*Report, error) {
-	began := time.Now()
-	notes, err := readNotes(ctx, config.Cluster)
+	var earlier *Report
+	for {
+		report, err := pass(ctx, config, source, false)
+		if errors.Is(err, errLateWrite) {
+			continue
+		}
+		if report.follow(earlier); err != nil || !report.Waits {
+			return report, err
+		}
+		if earlier = report; !clock.Sleep(ctx, min(config.Every, time.Second)) {
+			return report, ctx.Err()
+		}
+	}
+}
+
+// pass renews the source's lease, if it has read it whole.
+func pass(ctx context.Context, config Config, source Source, keepsRunning bool) (*Report, error) {
+	turn, err := beginTurn(ctx, config, keepsRunning)
 	if err != nil {
 		return nil, err
 	}
-	report, err := source.Pass(ctx)
+	report, err := source.Pass(ctx, turn)
 	if err != nil {
 		return report, err
 	}
-	if took := time.Since(began); took >= config.MaxLag {
-		return report, fmt.Errorf("the pass took %v, which is longer than --max-lag, so the source serves nothing yet", took.Round(time.Second))
-	}
-	note := Note{ReadAt: began.UTC(), Until: began.Add(config.MaxLag).UTC()}
-	if directory, ok := source.(Directory); ok {
-		note.answer(directory, notes)
-	}
-	return report, renew(ctx, config, source.Leased(), note)
+	return report, turn.renew(ctx, source)
 }
 
 // Run makes passes until the context ends or the login is refused, and tells the outcome of each. A report may be nil.
 func Run(ctx context.Context, config Config, source Source, tell func(*Report, error)) error {
 	for {
-		report, err := Once(ctx, config, source)
+		report, err := pass(ctx, config, source, true)
 		if ctx.Err() != nil {
 			return nil
 		} else if errors.Is(err, ErrLogin) {

@@ -20,6 +20,9 @@ func Abroad(sid string) string { return Principal("abroad:" + sid) }
 // for as long as that domain's own directory is fresh.
 func Trusted(domainSID string) string { return keys.TrustedGroupPrefix + domainSID }
 
+// Visitors returns the enabled accounts of one domain, for as long as that shows a trust by which they may log in to another.
+func Visitors(homeSID, hostSID string) string { return Abroad(homeSID + "-at-" + hostSID) }
+
 // History returns those of a domain who have an earlier SID in their history. A trust may filter it (MS-PAC 4.1.2.2),
 // so that grants only at the same domain's servers. It brings the earlier SID's denies everywhere.
 func History(domainSID, earlier string) string {
@@ -31,6 +34,10 @@ func Lease(source string) string { return keys.ConnectGroupPrefix + source }
 
 // Own returns the name of a group that a source has made for its own use.
 func Own(source, name string) string { return Lease(source) + ":" + name }
+
+// KeepOutPrefix begins the groups that directories wall off from a share which has yet to be read after a change of members.
+// Such a wall is one of the share's gates, by its name, and the share takes it down.
+func KeepOutPrefix(share string) string { return Own(share, "any:unread:") }
 
 // DomainMark returns a group that only a directory names, once it has read that domain. A share asks whether the name is
 // known, in order to list the entries that nobody can explain. No access depends on that answer.

@@ -11,25 +11,37 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/lab/permissionstest"
 )
 
-// A board keeps notes, and lets something happen after each write of the share's.
-type board struct {
+// A stubCluster is the real permission store, and lets something happen after each write of the share's.
+type stubCluster struct {
 	importer.Cluster
-	notes      map[string][]byte
+	store      *permissionstest.Store
 	afterShare func()
+	// loseAnswer makes the next write seem to have failed.
+	loseAnswer bool
 }
 
-func (b *board) ListPermissions(context.Context, *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error) {
-	return &picketv1.ListPermissionsResponse{SourceNotes: b.notes, DatesMissingRows: true}, nil
+func (c *stubCluster) ListPermissions(ctx context.Context, req *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error) {
+	return c.store.ListPermissions(ctx, req)
 }
 
-func (b *board) WritePermissions(_ context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
-	b.notes[req.Source] = req.SourceNote
-	if req.Source == NotePrefix+"share" {
-		b.afterShare()
+func (c *stubCluster) WritePermissions(ctx context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+	resp, err := c.store.WritePermissions(ctx, req)
+	if c.afterShare != nil && req.NoteSwaps[0].Source == NotePrefix+"share" {
+		c.afterShare()
 	}
-	return &picketv1.WritePermissionsResponse{}, nil
+	if c.loseAnswer {
+		c.loseAnswer = false
+		return nil, io.ErrUnexpectedEOF
+	}
+	return resp, err
+}
+
+func (c *stubCluster) config(name string) Config {
+	scheme := map[bool]string{true: "smb", false: "ldaps"}[name == "share"]
+	return Config{Name: name, URL: &url.URL{Scheme: scheme}, Cluster: c, MaxLag: time.Hour, Progress: Lines(io.Discard, time.Hour)}
 }
 
 type stubDirectory struct {
@@ -39,9 +51,10 @@ type stubDirectory struct {
 }
 
 func (d stubDirectory) Domains() (string, []string) { return d.domain, d.trusted }
-func (stubDirectory) Leased() []Membership          { return nil }
+func (stubDirectory) Question() string              { return "" }
+func (d stubDirectory) Leased() []Membership        { return []Membership{{Lease("of" + d.domain), Everyone}} }
 
-func (d stubDirectory) Pass(context.Context) (*Report, error) {
+func (d stubDirectory) Pass(context.Context, *Turn) (*Report, error) {
 	if d.inPass != nil {
 		d.inPass()
 	}
@@ -50,21 +63,21 @@ func (d stubDirectory) Pass(context.Context) (*Report, error) {
 
 // The share's server is in the domain A, which trusts B. C has nothing to do with it.
 func TestAShareWaitsForPassesOfItsOwnDirectoriesThatBeganAfterIt(t *testing.T) {
-	b := &board{notes: map[string][]byte{}}
-	config := func(name string) Config {
-		return Config{Name: name, URL: &url.URL{}, Cluster: b, MaxLag: time.Hour, Progress: Lines(io.Discard, time.Hour)}
-	}
+	b := &stubCluster{store: permissionstest.New(t)}
+	config := b.config
+	turn, err := beginTurn(t.Context(), config("share"), false)
+	require.NoError(t, err)
 	pass := func(name string, d stubDirectory) {
 		_, err := Once(t.Context(), config(name), d)
 		require.NoError(t, err)
 	}
 	share := func() Note {
-		notes, err := readNotes(t.Context(), b)
+		now, err := readBoard(t.Context(), b)
 		require.NoError(t, err)
-		return notes["share"]
+		return now.notes["share"]
 	}
 	pass("c", stubDirectory{domain: "C"})
-	require.ErrorContains(t, AwaitDirectories(t.Context(), config("share"), "A"), "no connected directory")
+	require.ErrorContains(t, turn.AwaitDirectories(t.Context(), "A"), "no connected directory")
 	directories := map[string]stubDirectory{"a": {domain: "A", trusted: []string{"B"}}, "b": {domain: "B", trusted: []string{"C"}}}
 	for name, d := range directories {
 		pass(name, d)
@@ -75,13 +88,13 @@ func TestAShareWaitsForPassesOfItsOwnDirectoriesThatBeganAfterIt(t *testing.T) {
 	early.inPass = func() {
 		ctx, cancel := context.WithCancel(t.Context())
 		b.afterShare = cancel
-		require.ErrorIs(t, AwaitDirectories(ctx, config("share"), "A"), context.Canceled)
+		require.ErrorIs(t, turn.AwaitDirectories(ctx, "A"), context.Canceled)
 	}
 	pass("a", early)
-	notes, err := readNotes(t.Context(), b)
+	now, err := readBoard(t.Context(), b)
 	require.NoError(t, err)
 	require.NotEmpty(t, share().Question)
-	require.Empty(t, notes["a"].Answers)
+	require.Empty(t, now.notes["a"].Answers)
 
 	// Nor does an answer to an earlier question count.
 	pass("a", directories["a"])
@@ -93,6 +106,6 @@ func TestAShareWaitsForPassesOfItsOwnDirectoriesThatBeganAfterIt(t *testing.T) {
 			pass(behind[0], directories[behind[0]])
 		}
 	}
-	require.NoError(t, AwaitDirectories(t.Context(), config("share"), "A"))
+	require.NoError(t, turn.AwaitDirectories(t.Context(), "A"))
 	require.Equal(t, [][]string{{"a", "b"}, {"b"}, nil}, waits)
 }

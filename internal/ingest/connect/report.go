@@ -19,6 +19,15 @@ type Report struct {
 	Warnings   []string            `json:"warnings,omitempty"`
 	// Problems need an operator. They fail a single pass, but what they concern is closed, so the rest is still served.
 	Problems []string `json:"problems,omitempty"`
+	// Waits says that a later pass has something to open.
+	Waits bool `json:"-"`
+}
+
+// follow takes over what a pass before has done. Either may be nil.
+func (r *Report) follow(earlier *Report) {
+	if r != nil && earlier != nil {
+		r.Changed, r.Warnings = r.Changed || earlier.Changed, slices.Compact(slices.Concat(earlier.Warnings, r.Warnings))
+	}
 }
 
 // CloseMore lists a thing under a reason.

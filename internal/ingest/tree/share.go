@@ -216,9 +216,11 @@ func (m *matcher) linkFormerTwins() {
 			continue
 		}
 		for _, to := range stayers[m.stored[from].GetFileIdentity()] {
-			if m.movedTo[from] == "" {
+			switch {
+			case to == from: // it is still there, and gives no text
+			case m.movedTo[from] == "":
 				m.suspect(from, to, wholly|succeeds, picketv1.Suspicion_REASON_MOVED_TEXT, m.has(to)...)
-			} else if m.isRestricted(from, to) {
+			case m.isRestricted(from, to):
 				m.suspect(from, to, wholly, picketv1.Suspicion_REASON_MOVED_TEXT, m.has(to)...)
 			}
 		}

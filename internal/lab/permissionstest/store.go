@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/read/export"
@@ -26,6 +27,8 @@ import (
 type Store struct {
 	// NoLift stands for a caller without the scope lift.
 	NoLift bool
+	// NoConnect stands for a caller without the scope connect.
+	NoConnect bool
 	// Replaying applies writes as entries that release 0.1.0 left in the log.
 	Replaying bool
 	// Protocol is that of the release whose entries the writes are. It begins as this one's.
@@ -91,7 +94,7 @@ func (s *Store) commit(cmd *wire.PermissionCommand) (*picketv1.WritePermissionsR
 	cmd.Premises, cmd.OwnPrefixes, cmd.OwnFolders = s.Premises, s.OwnPrefixes, s.OwnFolders
 	cmd.Confined = len(s.OwnPrefixes)+len(s.OwnFolders) > 0
 	cmd.MayLift, cmd.Time = !s.NoLift && !s.Replaying, time.Now().Add(s.Ahead).UnixMicro()
-	cmd.PastTime = cmd.Time
+	cmd.PastTime, cmd.LacksConnect = cmd.Time, s.NoConnect
 	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: s.encode(cmd), Basis: s.Basis}), Protocol: s.Protocol}
 	if s.Replaying {
 		entry.Protocol = 0
@@ -166,6 +169,7 @@ func (s *Store) ListPermissions(
 	_ context.Context, req *picketv1.ListPermissionsRequest,
 ) (*picketv1.ListPermissionsResponse, error) {
 	page := &picketv1.ListPermissionsResponse{Token: "p", DatesMissingRows: s.Protocol >= wire.RulesProtocol}
+	page.TakesNoteSwaps, page.Time = s.Protocol >= wire.MendsProtocol, timestamppb.New(time.Now().Add(s.Ahead))
 	if req.GetOnlyDepartures() {
 		var err error
 		waiting := s.Read(&wire.GetRequest{Prefixes: [][]byte{keys.WaitingKeys}}).GetOps()

@@ -29,7 +29,8 @@ func OutwaitLease[Report any](t testing.TB, c *client.Client, source string, pas
 		_, err := pass("--max-lag", lag.String())
 		if err == nil {
 			readAt := lease().ReadAt
-			require.WithinRange(t, readAt, began, time.Now())
+			const clockUncertainty = 500 * time.Millisecond // the cluster dates a pass by the lower end of that
+			require.WithinRange(t, readAt, began.Add(-clockUncertainty), time.Now())
 			time.Sleep(time.Until(readAt.Add(lag)))
 			return
 		}

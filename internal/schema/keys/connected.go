@@ -17,6 +17,12 @@ const (
 	TrustedGroupPrefix = SIDGroupPrefix + "trusted:"
 )
 
+// IsConnectorsSource is true of ConnectSource, and of the sources that have connected ones' leases and notes.
+func IsConnectorsSource(source string) bool {
+	name, _, _ := strings.Cut(source, ".")
+	return name == ConnectSource
+}
+
 // IsConnectorsGroup leaves out a file server's own groups, which people fill, and a directory's records of names, which grant nothing.
 func IsConnectorsGroup(group []byte) bool {
 	rest, isOwn := bytes.CutPrefix(group, []byte(ConnectGroupPrefix))

@@ -70,6 +70,9 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed(change)) {
 			return errors.New("relayed is for some of the rows of an export: name a source, and don't set lift")
 		}
+		if FollowsUser(change) && keys.IsConnectorsSource(req.GetSource()) {
+			return checkUsersCopy(change)
+		}
 		return cmp.Or(checkExportedFrom(req, change), checkExportedPin(req, change), checkChange(change))
 	}
 	var noteErr, changesErr error
@@ -79,10 +82,10 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 	if size := len(req.GetExportId()); size > maxExportID || size > 0 && req.GetSource() == "" {
 		noteErr = fmt.Errorf("export_id needs a source, and holds %d bytes at most", maxExportID)
 	}
-	if len(req.GetChanges()) > 0 || len(req.GetSourceNote()) == 0 && req.GetDepartures() == nil {
+	if len(req.GetChanges()) > 0 || len(req.GetSourceNote())+len(req.GetNoteSwaps()) == 0 && req.GetDepartures() == nil {
 		changesErr = each("changes", req.GetChanges(), checkInRequest)
 	}
-	return invalid(checkWrite(req, req.GetRequestId()), checkSource(req.GetSource()), noteErr, changesErr, checkExported(req.GetDepartures()))
+	return invalid(checkWrite(req, req.GetRequestId()), checkSource(req.GetSource()), noteErr, changesErr, checkNoteSwaps(req), checkExported(req.GetDepartures()))
 }
 
 func checkExported(d *picketv1.Departures) (err error) {
@@ -264,6 +267,9 @@ func checkEnd(r *picketv1.Relationship) error {
 
 // UnderProtocol returns an error if a request has anything that a node which knows only that protocol would misread.
 func UnderProtocol(req *picketv1.WritePermissionsRequest, protocol uint32) error {
+	if protocol < wire.MendsProtocol && (len(req.GetNoteSwaps()) > 0 || keys.IsConnectorsSource(req.GetSource()) && slices.ContainsFunc(req.GetChanges(), FollowsUser)) {
+		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded, "note_swaps and a user's copy need every node to be upgraded: run picket upgrade finalize")
+	}
 	isAtMost := func(change *picketv1.PermissionChange) bool { return change.GetSetLevel().GetAtMost() }
 	if protocol < keys.ReadersProtocol && slices.ContainsFunc(req.GetChanges(), isAtMost) {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded,

@@ -1592,6 +1592,8 @@ type PermissionCommand struct {
 	Raw            *RawWrite `protobuf:"bytes,3,opt,name=raw,proto3" json:"raw,omitempty"`
 	// The caller has the scope lift.
 	MayLift bool `protobuf:"varint,4,opt,name=may_lift,json=mayLift,proto3" json:"may_lift,omitempty"`
+	// From protocol 9: the caller lacks the scope connect, and names a connector's source.
+	LacksConnect bool `protobuf:"varint,240,opt,name=lacks_connect,json=lacksConnect,proto3" json:"lacks_connect,omitempty"`
 	// The version store could not be asked, so known_documents may lack some.
 	DocumentsUnchecked bool `protobuf:"varint,5,opt,name=documents_unchecked,json=documentsUnchecked,proto3" json:"documents_unchecked,omitempty"`
 	// It is only being tried, so no bound on its size applies.
@@ -1673,6 +1675,13 @@ func (x *PermissionCommand) GetRaw() *RawWrite {
 func (x *PermissionCommand) GetMayLift() bool {
 	if x != nil {
 		return x.MayLift
+	}
+	return false
+}
+
+func (x *PermissionCommand) GetLacksConnect() bool {
+	if x != nil {
+		return x.LacksConnect
 	}
 	return false
 }
@@ -2429,8 +2438,10 @@ type KeyRecord struct {
 	Source   string   `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	// From protocol 8: the key searches only below these. hash then covers them too, so no earlier release takes the key.
 	SearchedFolders []string `protobuf:"bytes,9,rep,name=searched_folders,json=searchedFolders,proto3" json:"searched_folders,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From protocol 9: the scopes were chosen when connect was one of them.
+	KnowsConnect  bool `protobuf:"varint,10,opt,name=knows_connect,json=knowsConnect,proto3" json:"knows_connect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
@@ -2524,6 +2535,13 @@ func (x *KeyRecord) GetSearchedFolders() []string {
 		return x.SearchedFolders
 	}
 	return nil
+}
+
+func (x *KeyRecord) GetKnowsConnect() bool {
+	if x != nil {
+		return x.KnowsConnect
+	}
+	return false
 }
 
 // A copy of one version, which is stored as a document that nobody can name or see.
@@ -4977,12 +4995,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\xf1\x05\n" +
+	"\t_expected\"\x97\x06\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
 	"\x03raw\x18\x03 \x01(\v2\x15.picket.wire.RawWriteR\x03raw\x12\x19\n" +
-	"\bmay_lift\x18\x04 \x01(\bR\amayLift\x12/\n" +
+	"\bmay_lift\x18\x04 \x01(\bR\amayLift\x12$\n" +
+	"\rlacks_connect\x18\xf0\x01 \x01(\bR\flacksConnect\x12/\n" +
 	"\x13documents_unchecked\x18\x05 \x01(\bR\x12documentsUnchecked\x12\x17\n" +
 	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x1c\n" +
 	"\tpast_time\x18\xaa\x01 \x01(\x03R\bpastTime\x12\x1b\n" +
@@ -5198,7 +5217,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\x12\x14\n" +
 	"\x05trace\x18G \x01(\fR\x05trace\x12\x18\n" +
 	"\arefusal\x18Z \x01(\tR\arefusal\x12\x1a\n" +
-	"\bverdicts\x18P \x03(\rR\bverdicts\"\xf8\x01\n" +
+	"\bverdicts\x18P \x03(\rR\bverdicts\"\x9d\x02\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +
@@ -5208,7 +5227,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12\x18\n" +
 	"\afolders\x18\a \x03(\tR\afolders\x12\x16\n" +
 	"\x06source\x18\b \x01(\tR\x06source\x12)\n" +
-	"\x10searched_folders\x18\t \x03(\tR\x0fsearchedFolders\"7\n" +
+	"\x10searched_folders\x18\t \x03(\tR\x0fsearchedFolders\x12#\n" +
+	"\rknows_connect\x18\n" +
+	" \x01(\bR\fknowsConnect\"7\n" +
 	"\vKeptVersion\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\tR\x04copy\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"<\n" +

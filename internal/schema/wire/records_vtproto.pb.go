@@ -1430,6 +1430,18 @@ func (m *PermissionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksConnect {
+		i--
+		if m.LacksConnect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.PastTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PastTime))
 		i--
@@ -3707,6 +3719,16 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnowsConnect {
+		i--
+		if m.KnowsConnect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.SearchedFolders) > 0 {
 		for iNdEx := len(m.SearchedFolders) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SearchedFolders[iNdEx])
@@ -5121,6 +5143,9 @@ func (m *PermissionCommand) SizeVT() (n int) {
 	if m.PastTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PastTime))
 	}
+	if m.LacksConnect {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6004,6 +6029,9 @@ func (m *KeyRecord) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KnowsConnect {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10468,6 +10496,26 @@ func (m *PermissionCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksConnect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksConnect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16203,6 +16251,26 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SearchedFolders = append(m.SearchedFolders, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsConnect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsConnect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

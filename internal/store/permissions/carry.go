@@ -46,7 +46,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		heard = w.hearingOf(c)
 		w.relink(c, source)
 	}
-	if c.From == c.To {
+	if c.From == c.To || isUser(c.From) && w.isConnector() { // a connector copies a renamed user's restrictions itself
 		w.mark(c.To)
 		return false
 	}

@@ -30,19 +30,14 @@ var connectedKey = keys.Derived.Key("Connected1")
 const retiredNote = "{}"
 
 func retiresSource(req *picketv1.WritePermissionsRequest) bool {
-	return isConnectorsSource(req.Source) && string(req.SourceNote) == retiredNote
+	return keys.IsConnectorsSource(req.Source) && string(req.SourceNote) == retiredNote
 }
 
 func (w *writer) guardsConnectors() bool { return w.tx.Protocol() >= wire.RulesProtocol }
 
-func isConnectorsSource(source string) bool {
-	name, _, _ := strings.Cut(source, ".")
-	return name == keys.ConnectSource
-}
-
 // isConnector is false of a load of files, whatever its source is called.
 func (w *writer) isConnector() bool {
-	return isConnectorsSource(w.req.Source) && w.mayLift && !w.confined && w.req.ExportId == "" && !w.req.Exported
+	return keys.IsConnectorsSource(w.req.Source) && w.mayLift && !w.lacksConnect && !w.confined && w.req.ExportId == "" && !w.req.Exported
 }
 
 // overrulesConnector reports whether somebody else's change of a slot could serve what the source refuses.
@@ -65,7 +60,7 @@ func (w *writer) overrulesConnector(before, after *slot) bool {
 // liftsForConnector reports whether a change only applies what a connector has asked for, and a person has held back.
 func (w *writer) liftsForConnector(before, after *slot) bool {
 	return w.req.Lift && after.present && slices.ContainsFunc(before.pin.GetWishes(), func(wish *wire.PermissionPin_Wish) bool {
-		return isConnectorsSource(wish.Source) && wish.Present && after.strength() >= strength(true, wish.Target)
+		return keys.IsConnectorsSource(wish.Source) && wish.Present && after.strength() >= strength(true, wish.Target)
 	})
 }
 
@@ -75,7 +70,7 @@ func errConnectors(f keys.Fact) error {
 		remedy = "change the directory or the share, or undo a revocation with picket lift"
 	}
 	r := f.Relationship()
-	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "only picket connect may open %q; %s", r.Object+" "+r.Relation+" "+r.Subject, remedy)
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "only picket connect, with the scope connect, may open %q; %s", r.Object+" "+r.Relation+" "+r.Subject, remedy)
 }
 
 func folderByPath(object string) string {
@@ -163,7 +158,7 @@ func (w *writer) disarmOlderMembers() {
 			return
 		}
 		f := w.parse(key, value)
-		if f.Relation == keys.MemberOf && keys.IsConnectorsGroup(f.Target) && !slices.ContainsFunc(strings.Split(f.Sources(), ","), isConnectorsSource) {
+		if f.Relation == keys.MemberOf && keys.IsConnectorsGroup(f.Target) && !slices.ContainsFunc(strings.Split(f.Sources(), ","), keys.IsConnectorsSource) {
 			found = append(found, slices.Clone(key))
 		}
 	})

@@ -50,6 +50,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err == nil && len(req.SourceNote) > 0 && tx.Revision() != 0 {
 		err = saveNote(tx, &req)
 	}
+	if err == nil {
+		err = swapNotes(tx, req.NoteSwaps)
+	}
 	overtaken := false
 	if err == nil && req.ExportId != "" {
 		overtaken, err = followExport(tx, &req)
@@ -72,7 +75,7 @@ func applyRequest(tx store.Txn, frozen *frozenTxn, cmd *wire.PermissionCommand, 
 	k := newRecords(tx, cmd.KnownDocuments)
 	k.frozen = frozen
 	w := &writer{
-		records: k, req: req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, confined: cmd.Confined, inFolders: len(cmd.Premises) > 0,
+		records: k, req: req, mayLift: cmd.MayLift, lacksConnect: cmd.LacksConnect, dryRun: cmd.DryRun, confined: cmd.Confined, inFolders: len(cmd.Premises) > 0,
 		own:       &picketv1.Confinement{Prefixes: cmd.OwnPrefixes, Folders: cmd.OwnFolders},
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
@@ -100,7 +103,7 @@ func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.Write
 	if retiresSource(req) && !cmd.MayLift && tx.Protocol() >= wire.RulesProtocol {
 		return errNoRight("retiring a connected source")
 	}
-	return nil
+	return checkConnectorsRight(cmd, req)
 }
 
 // A writer applies one request.
@@ -108,6 +111,8 @@ type writer struct {
 	*records
 	req                       *picketv1.WritePermissionsRequest
 	mayLift, dryRun, confined bool
+	// lacksConnect says that the caller is no connector, whatever its source is called.
+	lacksConnect bool
 	// own is what a confined caller may change.
 	own *picketv1.Confinement
 	// inFolders says that the caller's key is confined to folders.

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster/protocol"
@@ -32,7 +35,10 @@ func (s *Service) ListPermissions(
 		return nil, err
 	}
 	resp := &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token}
-	resp.DatesMissingRows = protocol.InForce(wire.RulesProtocol)
+	resp.DatesMissingRows, resp.TakesNoteSwaps = protocol.InForce(wire.RulesProtocol), protocol.InForce(wire.MendsProtocol)
+	if req.GetOnlyNotes() && req.GetPageToken() == "" {
+		resp.Time = s.storesTime(ctx)
+	}
 	err = AddPermissions(resp, req, p.ops, later...)
 	if !protocol.InForce(wire.MendsProtocol) { // release 0.4.0 may have to load the export
 		resp.Pins = slices.DeleteFunc(resp.Pins, hasClaimsBeneath)
@@ -43,6 +49,17 @@ func (s *Service) ListPermissions(
 func hasClaimsBeneath(change *picketv1.PermissionChange) bool {
 	var pin wire.PermissionPin
 	return pin.UnmarshalVT(change.GetExportedPin()) == nil && len(pin.Beneath) > 0
+}
+
+// storesTime returns nil rather than keep a connector's closings waiting for the version store.
+func (s *Service) storesTime(ctx context.Context) *timestamppb.Timestamp {
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	fence, err := s.gate.Fence(brief)
+	if err != nil {
+		return nil
+	}
+	return timestamppb.New(time.UnixMicro(fence.Time).Add(-fence.Uncertainty))
 }
 
 // endsBeyond keeps a grant from being listed without its end, whose key comes after all the like grants of its owner.

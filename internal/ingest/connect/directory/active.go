@@ -45,8 +45,11 @@ type domain struct {
 	used map[string]bool
 	// primary has the accounts' primary groups. Samba puts one in its holder's token even if it is a distribution list.
 	primary map[string]bool
-	// isTrusted says that another domain's servers may admit this one's accounts.
+	// isTrusted says that another domain's servers may admit this one's accounts. partners has all that it shares a trust with.
 	isTrusted bool
+	partners  []string
+	// hidden has the groups that something is in, and that weren't read. showsNoGroups has the accounts without any memberOf.
+	hidden, showsNoGroups map[string]bool
 }
 
 // readActive reads the whole domain, whatever the base: a group anywhere in it may be denied a file.
@@ -78,7 +81,7 @@ func (s *session) readActive(r *reading, top string) error {
 }
 
 func (s *session) joinDomain(r *reading, entries []*ldap.Entry, base *ldap.DN, userAttribute string) error {
-	d := domain{session: s, reading: r, used: map[string]bool{}, primary: map[string]bool{}}
+	d := domain{session: s, reading: r, used: map[string]bool{}, primary: map[string]bool{}, hidden: map[string]bool{}, showsNoGroups: map[string]bool{}}
 	for _, e := range entries {
 		d.add(e, base, userAttribute)
 		d.addTrust(e)
@@ -88,7 +91,7 @@ func (s *session) joinDomain(r *reading, entries []*ldap.Entry, base *ldap.DN, u
 			return err
 		}
 	}
-	return nil
+	return d.askForLogins()
 }
 
 const doubtTrust = "a share admits another domain's accounts only by its own domain's direct trust, without selective authentication, " +
@@ -103,8 +106,15 @@ func (d *domain) addTrust(e *ldap.Entry) {
 	d.isTrusted = d.isTrusted || direction&inbound != 0
 	attributes, areShown := number(e, "trustAttributes")
 	other := sidText(e.GetEqualFoldAttributeValue("securityIdentifier"))
-	if direction&outbound != 0 && areShown && attributes&crossOrganization == 0 && other != "" {
-		d.link(connect.Own(d.Name, trustedName), connect.Principal(other), false)
+	if other == "" {
+		return
+	}
+	d.partners = append(d.partners, other)
+	if direction&inbound != 0 {
+		d.link(connect.Visitors(d.domain, other), connect.Principal(d.domain), false)
+	}
+	if direction&outbound != 0 && areShown && attributes&crossOrganization == 0 {
+		d.link(connect.Own(d.Name, trustedName), connect.Visitors(other, d.domain), false) // either side may end a trust
 		d.trusted = append(d.trusted, other)
 	}
 }
@@ -164,8 +174,11 @@ func (d *domain) join(e *ldap.Entry) error {
 		if earlier := sidText(earlier); strings.HasPrefix(earlier, "S-1-5-21-") && strings.Count(earlier, "-") == 7 {
 			via := connect.Own(d.Name, "history:"+earlier) // tells the row from those of that SID's own domain
 			d.link(connect.Principal(earlier), via, true)  // nor does it bring the grants of that SID's groups
-			d.link(connect.History(d.domain, earlier), via, false)
+			d.link(connect.History(d.domain, earlier), via, !d.isWindows)
 			d.link(via, own, false)
+			if !d.isWindows {
+				d.doubt("it has a SID history, which only Windows puts in a login, and gets only the denies of that", dn)
+			}
 		}
 	}
 	groups, err := d.values(e, "memberOf")
@@ -176,6 +189,7 @@ func (d *domain) join(e *ldap.Entry) error {
 		groups[i] = sidIn(group)
 	}
 	if rid, isAccount := number(e, "primaryGroupID"); isAccount {
+		d.showsNoGroups[own] = len(groups) == 0
 		primary := fmt.Sprint(d.domain, "-", rid)
 		if _, isKnown := d.used[primary]; isKnown {
 			d.link(connect.Principal(primary), own, false)
@@ -188,7 +202,8 @@ func (d *domain) join(e *ldap.Entry) error {
 			d.link(connect.Principal(group), own, false)
 		} else if !isKnown && d.has(group) {
 			d.link(connect.Principal(group), own, true)
-			d.doubt("it is in a group that the directory doesn't show, and gets only that group's denies", dn)
+			d.hidden[connect.Principal(group)] = true
+			d.doubt(doubtHiddenGroup, dn)
 		}
 	}
 	if !d.used[sid] {
@@ -197,22 +212,36 @@ func (d *domain) join(e *ldap.Entry) error {
 	return d.joinMembers(e, own)
 }
 
+const doubtHiddenGroup = "it is in a group that the directory doesn't show, and gets only that group's denies"
+
 func (d *domain) joinMembers(e *ldap.Entry, own string) error {
 	members, err := d.values(e, "member")
-	for _, member := range members {
-		member := sidIn(member)
+	for _, dn := range members {
+		member := sidIn(dn)
 		switch isUsed, isKnown := d.used[member]; {
 		case isUsed:
 			d.link(own, connect.Principal(member), false)
 		case isKnown || member == "": // a computer, a distribution list or a contact
 		case slices.Contains(inEveryToken, member):
-			d.link(own, connect.Principal(d.domain), false)
+			d.wallEverybody(own)
+			d.doubt("it has Everyone or the like as a member, which no login shows, so everybody gets its denies and walls, and none of its grants", plainDN(e.DN))
+		case strings.HasPrefix(member, "S-1-5-21-") && !d.has(member) && strings.Contains(strings.ToLower(dn), ",cn=foreignsecurityprincipals,"):
+			d.link(own, connect.Principal(member), true) // another forest's group has none of this domain's accounts
+			d.doubt("it has a member of another domain, who gets its denies and walls, and none of its grants", plainDN(e.DN))
 		default:
-			d.link(own, connect.Principal(d.domain), true)
-			d.doubt("it has a member that is hidden or of another domain, and may be a group, so its denies and walls hold for everybody", plainDN(e.DN))
+			d.wallEverybody(own)
+			d.link(own, connect.Principal(member), true)
+			d.doubt("it has a member that is hidden or elsewhere in the forest, and may be a group, so its denies and walls hold for everybody", plainDN(e.DN))
 		}
 	}
 	return err
+}
+
+// wallEverybody is for a group that anybody may be in, also from across a trust.
+func (d *domain) wallEverybody(group string) {
+	for _, domain := range append([]string{d.domain}, d.partners...) {
+		d.link(group, connect.Principal(domain), true)
+	}
 }
 
 // plainDN takes the parts <GUID=…>; and <SID=…>; off an extended DN.

@@ -1,15 +1,14 @@
 // Package directory keeps a cluster's groups in step with Active Directory, or with a plain LDAP server.
 //
 // A pass reads the whole directory (session.go, with active.go or plain.go), turns it into memberships (rows.go), and
-// writes those that differ (write.go). It writes nothing unless the reading has ended. See journal/mirroring-a-directory.md.
+// writes those that differ (write.go), after the shares have been read (joiners.go).
+// It writes nothing unless the reading has ended. See journal/mirroring-a-directory.md.
 package directory
 
 import (
 	"context"
 	"fmt"
-	"time"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/connect"
 )
 
@@ -21,15 +20,9 @@ type Options struct {
 	UserAttribute string
 }
 
-type cluster interface {
-	ListPermissions(context.Context, *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error)
-	WritePermissions(context.Context, *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error)
-}
-
 // A Source is one directory.
 type Source struct {
-	config  connect.Config
-	cluster cluster
+	config connect.Config
 	// read may return the last reading, if the directory shows that it still holds.
 	read func(ctx context.Context, last *reading) (*reading, error)
 	// batch bounds the changes of one write.
@@ -40,8 +33,11 @@ type Source struct {
 	wanted *wanted
 	// stored is what the cluster had after the last pass, or nil if that is unknown.
 	stored *stored
-	// The loop began the last pass after the first of these times, and the next one after the second.
-	endedBefore, ended time.Time
+	// turn is that of the pass under way, or of the last.
+	turn *connect.Turn
+	// hasLinked says that the former names have been linked since the start, and since the last new name.
+	hasLinked bool
+	joiners
 }
 
 // New doesn't reach the directory yet.
@@ -51,7 +47,7 @@ func New(config connect.Config, options Options) (*Source, error) {
 		return nil, err
 	}
 	const batch = 2000
-	return &Source{config: config, cluster: config.Cluster, read: server.read, batch: batch, ended: time.Now()}, nil
+	return &Source{config: config, read: server.read, batch: batch}, nil
 }
 
 // Leased has the enabled accounts, and the domains that this one trusts, whose own directories may stay fresh while it lags.
@@ -71,21 +67,24 @@ func (s *Source) Domains() (own string, trusted []string) {
 // refresh reads the directory.
 func (s *Source) refresh(ctx context.Context) error {
 	read, err := s.read(ctx, s.last)
-	if now := time.Now(); err == nil && (read != s.last || !s.wanted.holdsAt(now)) {
+	if now := s.turn.Now(); err == nil && (read != s.last || !s.wanted.holdsAt(now)) {
 		s.last, s.wanted = read, newWanted(s.config.Name, read, now)
 	}
 	return err
 }
 
 // Pass is that of connect.Source.
-func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
-	defer func() { s.endedBefore, s.ended = s.ended, time.Now() }()
+func (s *Source) Pass(ctx context.Context, turn *connect.Turn) (*connect.Report, error) {
+	if !turn.Follows(s.turn) {
+		s.stored, s.hasLinked = nil, false
+	}
+	s.turn = turn
 	if err := s.refresh(ctx); err != nil {
 		return nil, fmt.Errorf("%w. Nothing was changed", err)
 	}
 	report := &connect.Report{Counts: map[string]int{"added": 0, "removed": 0, "held": 0}}
 	if err := s.write(ctx, report); err != nil {
-		s.stored = nil
+		s.stored, s.asked = nil, nil
 		return nil, err
 	}
 	s.wanted.describe(report)

@@ -138,7 +138,7 @@ func (r record) former() record { return record{r.user, r.principal, true} }
 // newcomers returns the records of the accounts that take a name, or take one back.
 func (st *stored) newcomers(w *wanted) (records []record) {
 	for principal, user := range w.users {
-		if rec := (record{user, principal, false}); (!st.records[rec] || st.records[rec.former()]) && !st.taken[user] {
+		if rec := (record{user, principal, false}); (!st.records[rec] || st.records[rec.former()]) && !st.yields(row{principal, user}) {
 			records = append(records, rec)
 		}
 	}
@@ -162,7 +162,7 @@ func (l listing) naming(w *wanted) (n naming) {
 	n.begun = l.newcomers(w)
 	for principal, user := range w.users {
 		for _, old := range byPrincipal[principal] {
-			if old.isFormer || old.user == user || l.taken[user] {
+			if old.isFormer || old.user == user || l.yields(row{principal, user}) {
 				continue
 			}
 			n.closings = append(n.closings, l.people.of(old.user).closingsFor(user, l.people.of(user).groups)...)

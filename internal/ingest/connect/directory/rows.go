@@ -54,6 +54,8 @@ const (
 	uuidPrefix, scopePrefix = "id:", "scope:"
 	// trustedName is that of the source's own group of the domains that its domain trusts.
 	trustedName = "trusted"
+	// accountsName is that of a plain directory's enabled accounts.
+	accountsName = "accounts"
 )
 
 // wanted is what the cluster should have for a reading, at a time.
@@ -75,7 +77,7 @@ type wanted struct {
 
 func newWanted(source string, r *reading, now time.Time) *wanted {
 	w := &wanted{
-		source: source, read: r, accounts: connect.Own(source, "accounts"),
+		source: source, read: r, accounts: connect.Own(source, accountsName),
 		users: map[string]string{}, rows: make(map[row]standing, len(r.links)/2+2*len(r.accounts)), seen: map[string]bool{},
 	}
 	w.rows[w.scope()] = full

@@ -64,6 +64,8 @@ type session struct {
 	}
 	// controls go with every search.
 	controls []ldap.Control
+	// isWindows is false of a server that names its vendor, as Samba does.
+	isWindows bool
 }
 
 func (s *server) read(ctx context.Context, last *reading) (*reading, error) {
@@ -89,10 +91,11 @@ func (s *server) read(ctx context.Context, last *reading) (*reading, error) {
 }
 
 func (s *session) read(last *reading, began time.Time) (*reading, error) {
-	root, err := s.entry("", "supportedCapabilities", "defaultNamingContext", "dsServiceName", "highestCommittedUSN")
+	root, err := s.entry("", "supportedCapabilities", "defaultNamingContext", "dsServiceName", "highestCommittedUSN", "vendorName", "namingContexts")
 	if err != nil {
 		return nil, err
 	}
+	s.isWindows = root.GetEqualFoldAttributeValue("vendorName") == ""
 	r := &reading{began: began, settings: foldDN(s.base) + " " + strings.ToLower(s.userAttribute)}
 	if usn := root.GetEqualFoldAttributeValue("highestCommittedUSN"); usn != "" {
 		r.version = usn + " at " + root.GetEqualFoldAttributeValue("dsServiceName") // each controller has its own count
@@ -103,7 +106,7 @@ func (s *session) read(last *reading, began time.Time) (*reading, error) {
 	if slices.Contains(root.GetEqualFoldAttributeValues("supportedCapabilities"), activeDirectoryOID) {
 		err = s.readActive(r, root.GetEqualFoldAttributeValue("defaultNamingContext"))
 	} else {
-		err = s.readPlain(r)
+		err = s.readPlain(r, root.GetEqualFoldAttributeValues("namingContexts"))
 	}
 	if err == nil && !slices.ContainsFunc(r.accounts, func(a account) bool { return a.name != "" }) {
 		err = fmt.Errorf("%s sees no account with a name under %s; check the base DN, --user-attribute, and what the account may read", s.User, s.base)
@@ -111,21 +114,27 @@ func (s *session) read(last *reading, began time.Time) (*reading, error) {
 	return r, err
 }
 
+// A refusedSearch is the server's word that it won't give all of an answer.
+type refusedSearch string
+
+func (r refusedSearch) Error() string { return string(r) }
+
 // search fails unless the answer is whole.
 func (s *session) search(req *ldap.SearchRequest) (*ldap.SearchResult, error) {
 	req.Controls = append(req.Controls, s.controls...)
 	result, err := s.conn.Search(req)
+	refused := func(format string, args ...any) error { return refusedSearch(fmt.Sprintf(format, args...)) }
 	switch {
-	case ldap.IsErrorWithCode(err, ldap.LDAPResultNoSuchObject):
-		return nil, fmt.Errorf("the directory has no %s that %s may read; check the base DN", req.BaseDN, s.User)
+	case ldap.IsErrorAnyOf(err, ldap.LDAPResultNoSuchObject, ldap.LDAPResultInsufficientAccessRights):
+		return nil, refused("the directory has no %s that %s may read; check the base DN", req.BaseDN, s.User)
 	case ldap.IsErrorAnyOf(err, ldap.LDAPResultSizeLimitExceeded, ldap.LDAPResultTimeLimitExceeded, ldap.LDAPResultAdminLimitExceeded):
-		return nil, fmt.Errorf("the directory has cut its answer short (%s); raise its limits for %s", explain(err), s.User)
+		return nil, refused("the directory has cut its answer short (%s); raise its limits for %s", explain(err), s.User)
 	case ldap.IsErrorWithCode(err, ldap.LDAPResultReferral):
-		return nil, fmt.Errorf("another server has %s, and referrals aren't followed; check the base DN", req.BaseDN)
+		return nil, refused("another server has %s, and referrals aren't followed; check the base DN", req.BaseDN)
 	case err != nil:
 		return nil, fmt.Errorf("reading %q: %s", req.BaseDN, explain(err))
 	case len(result.Referrals) > 0:
-		return nil, fmt.Errorf("part of %s is at %s, and referrals aren't followed; name a base that this server has whole", req.BaseDN, result.Referrals[0])
+		return nil, refused("part of %s is at %s, and referrals aren't followed; name a base that this server has whole", req.BaseDN, result.Referrals[0])
 	}
 	return result, nil
 }

@@ -86,7 +86,11 @@ func TestWhatADomainHidesClosesMore(t *testing.T) {
 	}
 	d := &reading{domain: testDomain}
 	base, _ := ldap.ParseDN("dc=TEST")
-	require.NoError(t, sessionOf(nil).joinDomain(d, entries, base, "name"))
+	windows := sessionOf(func(*ldap.SearchRequest) *ldap.SearchResult {
+		return &ldap.SearchResult{Entries: []*ldap.Entry{ldap.NewEntry("", attributes{"tokenGroups": {raw(3), raw(9), raw(10)}})}}
+	})
+	windows.isWindows = true
+	require.NoError(t, windows.joinDomain(d, entries, base, "name"))
 	require.Equal(t, []account{{sid("1"), "CN=ana,DC=test", "ana", false, time.Unix(1, 0)}}, d.accounts)
 	via, everybody := connect.Own("", "history:"+testDomain+"-8"), connect.Principal(testDomain)
 	require.ElementsMatch(t, []link{
@@ -94,9 +98,11 @@ func TestWhatADomainHidesClosesMore(t *testing.T) {
 		{row{connect.History(testDomain, testDomain+"-8"), via}, false},
 		{row{via, sid("1")}, false},
 		{row{sid("9"), sid("1")}, true},
+		{row{sid("10"), sid("1")}, true},
 		{row{sid("3"), sid("1")}, false},
-		{row{sid("3"), everybody}, false},
+		{row{sid("3"), everybody}, true},
 		{row{sid("4"), everybody}, true},
+		{row{sid("4"), connect.Principal("S-1-5-21-7-8-9-1")}, true},
 	}, d.links)
-	require.Len(t, d.doubts, 3)
+	require.Len(t, d.doubts, 4)
 }

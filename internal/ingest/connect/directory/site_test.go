@@ -34,6 +34,10 @@ type site struct {
 	writes, listings int
 	// nextPage, if set, adds empty pages to a listing.
 	nextPage func(token string) string
+	// These are for readEntries. logins has the accounts' tokenGroups, by "<SID=…>".
+	logins      map[string][]string
+	loginsAsked int
+	isSamba     bool
 }
 
 var errKilled = errors.New("killed")
@@ -48,7 +52,7 @@ func newSite(t *testing.T) *site {
 }
 
 func (s *site) restart() {
-	s.source = &Source{config: s.config, cluster: s, batch: 2, ended: time.Now(), read: func(context.Context, *reading) (*reading, error) {
+	s.source = &Source{config: s.config, batch: 2, read: func(context.Context, *reading) (*reading, error) {
 		read := s.directory
 		read.accounts, read.links = slices.Clone(read.accounts), slices.Clone(read.links)
 		return &read, nil

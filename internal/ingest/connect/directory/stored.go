@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -23,8 +22,15 @@ type stored struct {
 	records map[record]bool
 	// marks has those of all directories.
 	marks []row
-	// taken has the users whom another directory has named.
-	taken map[string]bool
+	// taken has the users whom another directory has named, and namesNote is connect.NamesNote as of then.
+	taken     map[string]standing
+	namesNote []byte
+	// isOutraced says that another directory has claimed names since, so that some of this one's have yet to be.
+	isOutraced bool
+	// formerNames has the users that any directory's account has given up.
+	formerNames map[string]bool
+	// keptOut has, by share, the members of this directory's keep-outs.
+	keptOut map[string][]string
 	// domain is that of the reading for which the rows were chosen, and matches is what they were last brought to.
 	domain  string
 	matches *wanted
@@ -36,6 +42,7 @@ type stored struct {
 type listing struct {
 	*stored
 	people personal
+	shares *sharesRules
 }
 
 // list reads every permission, since the API has no way to ask for memberships alone. It calls between after each page but the last.
@@ -43,11 +50,12 @@ func (s *Source) list(ctx context.Context, between func() error) (l listing, _ e
 	began, advance := time.Now(), s.config.Progress("reading permissions", -1)
 	for token := ""; ; {
 		if token == "" {
-			l = listing{people: personal{}, stored: &stored{
-				rows: map[row]standing{}, pins: map[row]bool{}, records: map[record]bool{}, taken: map[string]bool{}, domain: s.wanted.read.domain,
+			l = listing{people: personal{}, shares: newSharesRules(s.config.Name, s.turn.Shares()), stored: &stored{
+				rows: map[row]standing{}, pins: map[row]bool{}, records: map[record]bool{}, taken: map[string]standing{},
+				formerNames: map[string]bool{}, domain: s.wanted.read.domain,
 			}}
 		}
-		page, err := connect.Patiently(ctx, s.cluster.ListPermissions, &picketv1.ListPermissionsRequest{PageToken: token, WithSources: true})
+		page, err := connect.Patiently(ctx, s.config.Cluster.ListPermissions, &picketv1.ListPermissionsRequest{PageToken: token, WithSources: true})
 		if token != "" && rpc.CodeOf(err) == rpc.CodeAborted {
 			token, between = "", func() error { return nil } // it may have been left idle for too long
 			continue
@@ -58,7 +66,7 @@ func (s *Source) list(ctx context.Context, between func() error) (l listing, _ e
 		advance(len(page.GetPermissions()))
 		if token = page.GetNextPageToken(); token == "" {
 			const restFactor = 20 // so listings take a twentieth of the time, whatever the cluster's size
-			l.relistAt = time.Now().Add(restFactor * time.Since(began))
+			l.relistAt, l.keptOut = time.Now().Add(restFactor*time.Since(began)), l.shares.keptOut()
 			return l, nil
 		}
 		if err := between(); err != nil {
@@ -72,7 +80,11 @@ func rowOf(r *picketv1.Relationship) (_ row, isMembership bool) {
 }
 
 func (l listing) addPage(w *wanted, page *picketv1.ListPermissionsResponse) {
+	if note, isListed := page.GetSourceNotes()[connect.NamesNote]; isListed {
+		l.namesNote = note
+	}
 	for i, change := range page.GetPermissions() {
+		l.shares.add(change.GetAdd())
 		r, isMembership := rowOf(change.GetAdd())
 		rec, isRecord := parseRecord(w.source, r)
 		sources, _ := keys.SplitRelays(page.GetSources()[i])
@@ -85,8 +97,13 @@ func (l listing) addPage(w *wanted, page *picketv1.ListPermissionsResponse) {
 			l.people.addFact(change)
 		case w.owns(r):
 			l.rows[r] = wallsOnly
-		case strings.HasPrefix(r.member, "user:"):
-			l.taken[r.member] = true
+		case isUser(r.member) && change.GetAdd().GetRelation() == memberWalls:
+			l.taken[r.member] = max(l.taken[r.member], wallsOnly)
+		case isUser(r.member):
+			l.taken[r.member] = full
+		}
+		if user, isFormer := formerName(r); isFormer {
+			l.formerNames[user] = true
 		}
 		if change.GetAdd().GetRelation() == "member" && strings.HasPrefix(r.group, connect.Principal("")) && strings.HasSuffix(r.group, ":read") {
 			l.marks = append(l.marks, r)
@@ -104,25 +121,14 @@ func (l listing) addPage(w *wanted, page *picketv1.ListPermissionsResponse) {
 	}
 }
 
+// yields reports whether another directory has the better claim to an account's name. Of two equal claims, which release 0.4.0
+// could make, the first that is looked at yields.
+func (st *stored) yields(named row) bool {
+	return st.taken[named.member] != absent && st.taken[named.member] >= st.rows[named]
+}
+
 func (st *stored) addPin(w *wanted, change *picketv1.PermissionChange, isAskedFor bool) {
 	if r, isMembership := rowOf(change.GetAdd()); isMembership && change.GetSource() == connect.RuleSource && w.owns(r) {
 		st.pins[r] = isAskedFor
-	}
-}
-
-// isStoredCurrent reports whether the lease is as the last pass left it. Otherwise the cluster may have been restored.
-func (s *Source) isStoredCurrent(ctx context.Context) bool {
-	if s.stored == nil || s.stored.domain != s.wanted.read.domain {
-		return false
-	}
-	for req := (&picketv1.ListPermissionsRequest{OnlyNotes: true}); ; {
-		page, err := connect.Patiently(ctx, s.cluster.ListPermissions, req)
-		var note connect.Note
-		if json.Unmarshal(page.GetSourceNotes()[connect.NotePrefix+s.config.Name], &note) == nil {
-			return !note.ReadAt.Before(s.endedBefore) && note.ReadAt.Before(s.ended)
-		}
-		if req.PageToken = page.GetNextPageToken(); err != nil || req.PageToken == "" {
-			return false
-		}
 	}
 }

@@ -33,8 +33,11 @@ func (s *site) readEntries(name, domain string, entries ...attributes) *connect.
 			all = append(all, ldap.NewEntry(fmt.Sprint("CN=", i, ",DC=test"), e))
 		}
 		base, _ := ldap.ParseDN("DC=test")
-		r, session := &reading{domain: domain}, sessionOf(nil)
-		session.Name = name
+		r, session := &reading{domain: domain}, sessionOf(func(req *ldap.SearchRequest) *ldap.SearchResult {
+			s.loginsAsked++
+			return &ldap.SearchResult{Entries: []*ldap.Entry{ldap.NewEntry("", attributes{"tokenGroups": s.logins[req.BaseDN]})}}
+		})
+		session.Name, session.isWindows = name, !s.isSamba
 		return r, session.joinDomain(r, all, base, "name")
 	}
 	return s.pass()
@@ -97,7 +100,7 @@ func TestATrustEndsWithTheLeaseOfTheDirectoryThatHasIt(t *testing.T) {
 	s.config.MaxLag = 3 * time.Hour
 	s.readEntries("anas", anas, attributes{
 		"objectSid": rawSID(2, 1), "name": {"ana"}, "userAccountControl": {"512"}, "accountExpires": {"0"}, "primaryGroupID": {"2"},
-	})
+	}, securityGroup(2, 2), trustWith(1, "1"))
 	s.share("a", connect.Trusted(servers), "")
 	for range 2 {
 		readServers()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A membership brings walls as well as grants, so neither adding nor removing one only closes. But a walls-only one does:
@@ -31,7 +33,7 @@ type plan struct {
 
 func (st *stored) plan(w *wanted) (p plan) {
 	want := func(r row) standing {
-		if st.taken[r.member] && st.rows[r] == absent {
+		if st.yields(r) {
 			return absent
 		}
 		return w.rows[r]
@@ -70,32 +72,37 @@ func (st *stored) plan(w *wanted) (p plan) {
 }
 
 // write makes the cluster agree with s.wanted.
-func (s *Source) write(ctx context.Context, report *connect.Report) error {
-	isCurrent := s.isStoredCurrent(ctx)
+func (s *Source) write(ctx context.Context, report *connect.Report) (err error) {
+	isCurrent := s.stored != nil && s.stored.domain == s.wanted.read.domain
+	mustList := !isCurrent || time.Now().After(s.stored.relistAt)
+	shares := s.hear(s.config.Name, s.wanted, s.turn.Shares(), s.turn.Now())
 	if isCurrent && s.stored.matches != s.wanted { // closings don't wait for a listing
 		if _, err := s.close(ctx, report); err != nil {
 			return err
 		}
+		mayKeepOut := len(shares.unread) > 0 && !shares.isAwaited && len(s.stored.openings(s.wanted, s.stored.plan(s.wanted))) > 0
+		mustList = mustList || mayKeepOut || s.stored.isOutraced || len(s.stored.newcomers(s.wanted)) > 0
 	}
-	var names naming
-	if !isCurrent || time.Now().After(s.stored.relistAt) || s.stored.matches != s.wanted && len(s.stored.newcomers(s.wanted)) > 0 {
-		l, err := s.listWhileClosing(ctx, isCurrent, report)
-		if err != nil {
+	var l listing
+	for ; mustList; mustList = s.stored.isOutraced {
+		if l, err = s.listWhileClosing(ctx, isCurrent, report); err != nil {
 			return err
 		}
-		s.stored = l.stored
+		s.stored, isCurrent = l.stored, true
 		if _, err := s.close(ctx, report); err != nil {
 			return err
 		}
-		names = l.naming(s.wanted)
 	}
 	if s.stored.matches != s.wanted {
-		if err := s.open(ctx, names, report); err != nil {
+		if err := s.open(ctx, l, shares, report); err != nil {
 			return err
 		}
 	}
-	s.stored.matches = s.wanted
+	if report.Waits = s.asked != nil; !report.Waits {
+		s.stored.matches = s.wanted
+	}
 	s.stored.describe(s.wanted, report)
+	s.describeJoiners(report)
 	return nil
 }
 
@@ -129,33 +136,78 @@ func (s *Source) close(ctx context.Context, report *connect.Report) ([]row, erro
 	if err := s.stored.checkSame(s.wanted, s.config.MaxRemovals); err != nil {
 		return nil, fmt.Errorf("%w. Nothing was changed", err)
 	}
-	rows := s.stored.plan(s.wanted).closing
-	_, err := s.set(ctx, "closing memberships", rows, wallsOnly, report)
-	return rows, err
+	var rows, claims []row
+	for _, r := range s.stored.plan(s.wanted).closing {
+		if isUser(r.member) && s.stored.rows[r] == absent {
+			claims = append(claims, r)
+		} else {
+			rows = append(rows, r)
+		}
+	}
+	if _, err := s.set(ctx, s.turn.Close, "closing memberships", rows, wallsOnly, report); err != nil {
+		return nil, err
+	}
+	if err := s.unlink(ctx, claims, report); err != nil {
+		return nil, err
+	}
+	claim := func(ctx context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+		return s.turn.Claim(ctx, req, &s.stored.namesNote)
+	}
+	for some := range slices.Chunk(claims, s.batch) {
+		_, err := s.set(ctx, claim, "claiming names", some, wallsOnly, report)
+		if s.stored.isOutraced = errors.Is(err, connect.ErrNamesChanged); s.stored.isOutraced {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		rows = append(rows, some...)
+	}
+	return rows, nil
 }
 
-func (s *Source) open(ctx context.Context, names naming, report *connect.Report) (err error) {
+// open takes the pass's listing, which is zero if it has made none.
+func (s *Source) open(ctx context.Context, l listing, shares hearing, report *connect.Report) (err error) {
 	if err := s.stored.checkLosses(s.wanted, s.config.MaxRemovals); err != nil {
 		return err
 	}
-	if err := s.name(ctx, names, report); err != nil {
-		return err
+	if l.stored != nil {
+		if err := s.name(ctx, l.naming(s.wanted), report); err != nil {
+			return err
+		}
 	}
 	p := s.stored.plan(s.wanted)
+	due, waiting := s.release(s.stored.openings(s.wanted, p), shares, s.turn.Now())
+	if l.stored != nil {
+		if err := s.keepOut(ctx, l.shares, shares.unread, due, report); err != nil {
+			return err
+		}
+	}
+	isWaiting := func(r row) bool { _, ok := waiting[r]; return ok }
+	p.leaving, p.joining = slices.DeleteFunc(p.leaving, isWaiting), slices.DeleteFunc(p.joining, isWaiting)
 	if len(p.leaving)+len(p.joining) > 0 {
 		p.leaving = append(p.leaving, p.lacked...)
 	}
-	if report.Counts["removed"], err = s.set(ctx, "removing memberships", p.leaving, absent, report); err != nil {
+	if report.Counts["removed"], err = s.set(ctx, s.turn.Open, "removing memberships", p.leaving, absent, report); err != nil {
 		return err
 	}
-	report.Counts["added"], err = s.set(ctx, "adding memberships", p.joining, full, report)
+	if err := s.link(ctx, report); err != nil {
+		return err
+	}
+	report.Counts["added"], err = s.set(ctx, s.turn.Open, "adding memberships", p.joining, full, report)
 	return err
 }
 
 // name writes as a person would, so that only a person lifts the copies, and no pin holds a record back.
 func (s *Source) name(ctx context.Context, n naming, report *connect.Report) error {
 	report.Warnings = append(report.Warnings, n.warnings...)
-	changes := n.closings
+	asAPerson := func(ctx context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+		req.Source, req.RequestId = "", rand.Text() // so a revoked membership still brings its denies
+		return connect.Patiently(ctx, s.config.Cluster.WritePermissions, req)
+	}
+	if _, err := s.send(ctx, asAPerson, "restricting new names", n.closings, false, report); err != nil {
+		return err
+	}
+	var changes []*picketv1.PermissionChange
 	for _, rec := range slices.Concat(n.ended, n.begun) {
 		changes, s.stored.records[rec] = append(changes, rec.row(s.config.Name).change(full)), true
 	}
@@ -165,17 +217,23 @@ func (s *Source) name(ctx context.Context, n naming, report *connect.Report) err
 		changes = append(changes, removal)
 		delete(s.stored.records, rec)
 	}
-	_, err := s.send(ctx, "", "recording names", changes, report)
+	for _, change := range changes {
+		change.Source = cmp.Or(change.Source, keys.ByHand)
+	}
+	_, err := s.send(ctx, s.turn.Open, "recording names", changes, false, report)
 	return err
 }
 
 // set returns how many of the rows it has changed.
-func (s *Source) set(ctx context.Context, stage string, rows []row, to standing, report *connect.Report) (changed int, _ error) {
+func (s *Source) set(ctx context.Context, send sender, stage string, rows []row, to standing, report *connect.Report) (changed int, _ error) {
 	changes := make([]*picketv1.PermissionChange, len(rows))
 	for i, r := range rows {
 		changes[i] = r.change(to)
 	}
-	held, err := s.send(ctx, connect.RuleSource, stage, changes, report)
+	held, err := s.send(ctx, send, stage, changes, true, report)
+	if err != nil {
+		return 0, err
+	}
 	for _, change := range held {
 		s.stored.addPin(s.wanted, change.GetChange(), true)
 	}
@@ -196,17 +254,20 @@ func (s *Source) set(ctx context.Context, stage string, rows []row, to standing,
 			changed++
 		}
 	}
-	return changed, err
+	return changed, nil
 }
 
+// A sender is one of the turn's ways to write.
+type sender func(context.Context, *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error)
+
 func (s *Source) send(
-	ctx context.Context, source, stage string, changes []*picketv1.PermissionChange, report *connect.Report,
+	ctx context.Context, send sender, stage string, changes []*picketv1.PermissionChange, isAuthoritative bool, report *connect.Report,
 ) (held []*picketv1.HeldChange, _ error) {
 	advance := s.config.Progress(stage, len(changes))
 	for size := s.batch; len(changes) > 0; {
 		size = min(size, len(changes))
-		resp, err := connect.Patiently(ctx, s.cluster.WritePermissions, &picketv1.WritePermissionsRequest{
-			Changes: changes[:size], RequestId: rand.Text(), AllowUnknown: true, KeepWalls: true, Source: source, Authoritative: source != "",
+		resp, err := send(ctx, &picketv1.WritePermissionsRequest{
+			Changes: changes[:size], AllowUnknown: true, KeepWalls: true, Source: connect.RuleSource, Authoritative: isAuthoritative,
 		})
 		if refusal.ReasonOf(err) == refusal.TooManyWalls && size > 1 {
 			size /= 2
@@ -233,7 +294,7 @@ func (st *stored) describe(w *wanted, report *connect.Report) {
 		return
 	}
 	for principal, user := range w.users {
-		if st.taken[user] && st.rows[row{principal, user}] == absent {
+		if st.yields(row{principal, user}) {
 			report.CloseMore("another directory has an account of that name; --user-attribute can tell them apart", user)
 		}
 	}

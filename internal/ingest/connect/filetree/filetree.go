@@ -42,6 +42,8 @@ type Source struct {
 	options importer.Options
 	kinds   *source.Reader
 	copy    *localCopy
+	// turn is that of the pass under way.
+	turn *connect.Turn
 	// mu guards the next five. Whoever writes gates holds it from reading them until the write has ended.
 	mu sync.Mutex
 	// latest is the last walk, and view the last sight of the cluster. Until a pass has its own, they are the pass before's.
@@ -59,10 +61,7 @@ type Source struct {
 	hasRefilled bool
 }
 
-var (
-	errScopes  = errors.New("the key needs the scopes documents, permissions and lift")
-	errPartial = errors.New("the share was not read whole, and closes after --max-lag unless it is")
-)
+var errPartial = errors.New("the share was not read whole, and closes after --max-lag unless it is")
 
 // New takes the options by which files are read.
 func New(config connect.Config, server Server, options importer.Options) (*Source, error) {
@@ -104,8 +103,8 @@ type pass struct {
 }
 
 // Pass implements connect.Source.
-func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
-	s.written, s.token = 0, ""
+func (s *Source) Pass(ctx context.Context, turn *connect.Turn) (*connect.Report, error) {
+	s.turn, s.written, s.token = turn, 0, ""
 	p := &pass{Source: s, unread: map[string]Unreadable{}, asked: make(chan chan<- sight)}
 	running, stop := context.WithCancel(ctx)
 	watched := make(chan error)
@@ -123,8 +122,8 @@ func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
 	stop()
 	if last := <-watched; isRefused {
 		return nil, last
-	} else if err = errors.Join(err, last); rpc.CodeOf(err) == rpc.CodePermissionDenied {
-		err = fmt.Errorf("%w; %w", err, errScopes)
+	} else if err = errors.Join(err, last); rpc.CodeOf(err) == rpc.CodePermissionDenied && !errors.Is(err, connect.ErrScopes) {
+		err = fmt.Errorf("%w; %w", err, connect.ErrScopes)
 	}
 	if !hasRun {
 		return nil, err
@@ -161,7 +160,7 @@ func (s *Source) locked(work func() error) error {
 // confirm comes before all that opens. It puts a pass of each directory between the first walk and a second one.
 func (p *pass) confirm(ctx context.Context) error {
 	if domain := p.server.Domain(); domain != "" {
-		if err := connect.AwaitDirectories(ctx, p.Config, domain); err != nil {
+		if err := p.turn.AwaitDirectories(ctx, domain); err != nil {
 			return err
 		}
 	}
@@ -286,9 +285,10 @@ func (p *pass) finalDemands() map[string]demand {
 	return demands
 }
 
-// differences spares the gates that the next pass would only put up again.
+// differences spares the gates that the next pass would only put up again, and leaves the keep-outs to the walks.
 func (p *pass) differences() (lacking, spare []row) {
 	lacking, spare = p.compare(p.view, newLayout(p.finalDemands()))
+	spare = slices.DeleteFunc(spare, func(r row) bool { return r.gate.isKeepOut(p.Name) })
 	if len(spare) == 0 {
 		return lacking, nil
 	}

@@ -56,6 +56,10 @@ func (g Gate) kind() keys.Relation {
 
 func (g Gate) isOf(source string) bool { return keys.IsGate(source, g.kind(), g.group) }
 
+func (g Gate) isKeepOut(source string) bool {
+	return g.relation == blocked && strings.HasPrefix(g.group, connect.KeepOutPrefix(source))
+}
+
 func (g Gate) is(other Gate) bool { return g.relation == other.relation && g.group == other.group }
 
 type gates []Gate

@@ -102,7 +102,7 @@ func (p *pass) reclaim(ctx context.Context) error {
 	changes, err := p.reclaims(ctx)
 	if err == nil {
 		err = p.locked(func() error {
-			_, err := p.write(ctx, changes)
+			_, err := p.write(ctx, p.turn.Close, changes)
 			return err
 		})
 	}
@@ -123,7 +123,7 @@ func (p *pass) importCopy(ctx context.Context, share *tree.Share, into *imported
 	options.AllowUnknown = true // a server makes no typos
 	// checkFolder has seen to the name, and the survey to the removals.
 	options.Tree = tree.Options{As: p.Name, Share: share, ByPath: new(true), Moved: true, MaxRemovals: new(1 << 30)}
-	r, err := importer.Import(ctx, p.Cluster, []string{p.copy.at(filesFolder)}, options)
+	r, err := importer.Import(ctx, p.turn.Cluster(), []string{p.copy.at(filesFolder)}, options)
 	if r == nil || r.Moved > 0 {
 		p.reclaimAt = time.Time{}
 	}

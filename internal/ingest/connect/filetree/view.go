@@ -2,7 +2,6 @@ package filetree
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"path"
@@ -80,7 +79,7 @@ func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, er
 		if err != nil {
 			return nil, err
 		} else if resp.GetPermissionsHidden() {
-			return nil, errScopes
+			return nil, connect.ErrScopes
 		}
 		for _, object := range resp.GetObjects() {
 			if objects[object.GetObject()] { // the others are folders that somebody has put these in
@@ -218,7 +217,7 @@ func (s *Source) raise(ctx context.Context, rows []row) error {
 		}
 		changes, isFilled[r.gate.group] = append(changes, add(r.object, r.gate.relation, r.gate.group)), true
 	}
-	if _, err := s.write(ctx, changes); err != nil {
+	if _, err := s.write(ctx, s.turn.Close, changes); err != nil {
 		return err
 	}
 	for _, r := range rows {
@@ -245,7 +244,7 @@ func (p *pass) refill(ctx context.Context) error {
 		}
 	}
 	for some := range slices.Chunk(changes, validate.MaxItems) {
-		resp, err := p.send(ctx, some)
+		resp, err := p.turn.Open(ctx, request(some))
 		if err != nil {
 			return err
 		}
@@ -270,20 +269,22 @@ func (s *Source) lower(ctx context.Context, rows []row) error {
 // opening writes changes that the index must have before they show in searches. A closing needs no index.
 func (s *Source) opening(ctx context.Context, changes []*picketv1.PermissionChange) (err error) {
 	if len(changes) > 0 {
-		s.token, err = s.write(ctx, changes)
+		s.token, err = s.write(ctx, s.turn.Open, changes)
 	}
 	return err
 }
 
-func (s *Source) send(ctx context.Context, changes []*picketv1.PermissionChange) (*picketv1.WritePermissionsResponse, error) {
-	return connect.Patiently(ctx, s.Cluster.WritePermissions,
-		&picketv1.WritePermissionsRequest{Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: connect.RuleSource})
+func request(changes []*picketv1.PermissionChange) *picketv1.WritePermissionsRequest {
+	return &picketv1.WritePermissionsRequest{Changes: changes, AllowUnknown: true, Source: connect.RuleSource}
 }
 
+// A sender is the turn's Close or Open.
+type sender func(context.Context, *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error)
+
 // write sends all the changes, even if somebody holds one back.
-func (s *Source) write(ctx context.Context, changes []*picketv1.PermissionChange) (token string, heldBack error) {
+func (s *Source) write(ctx context.Context, send sender, changes []*picketv1.PermissionChange) (token string, heldBack error) {
 	for some := range slices.Chunk(changes, validate.MaxItems) {
-		resp, err := s.send(ctx, some)
+		resp, err := send(ctx, request(some))
 		if err != nil {
 			return "", err
 		}

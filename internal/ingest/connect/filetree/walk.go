@@ -36,7 +36,7 @@ func (p *pass) watch(ctx, walking context.Context) (last error) {
 		case <-walking.Done():
 			return last
 		}
-		l, err := p.walk(ctx, walking)
+		l, err := p.walkAndAnswer(ctx, walking)
 		switch {
 		case walking.Err() != nil && err != nil:
 			return last
