@@ -33,7 +33,11 @@ func FollowsUser(change *picketv1.PermissionChange) bool {
 	return strings.HasPrefix(change.GetCopyRestrictions().GetFrom(), "user:")
 }
 
-func checkUsersCopy(change *picketv1.PermissionChange) error {
+// checkChangeFrom is checkChange, but lets a connector copy a user.
+func checkChangeFrom(source string, change *picketv1.PermissionChange) error {
+	if !FollowsUser(change) || !keys.IsConnectorsSource(source) {
+		return checkChange(change)
+	}
 	c := change.GetCopyRestrictions()
 	plain := &picketv1.CopyRestrictions{From: c.From, To: c.To, Vacated: c.From != c.To, Refilled: c.From == c.To && c.Refilled}
 	if !proto.Equal(change, &picketv1.PermissionChange{Source: keys.ByHand, Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: plain}}) {

@@ -70,10 +70,7 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed(change)) {
 			return errors.New("relayed is for some of the rows of an export: name a source, and don't set lift")
 		}
-		if FollowsUser(change) && keys.IsConnectorsSource(req.GetSource()) {
-			return checkUsersCopy(change)
-		}
-		return cmp.Or(checkExportedFrom(req, change), checkExportedPin(req, change), checkChange(change))
+		return cmp.Or(checkExportedFrom(req, change), checkExportedPin(req, change), checkChangeFrom(req.GetSource(), change))
 	}
 	var noteErr, changesErr error
 	if size := len(req.GetSourceNote()); size > maxSourceNote || size > 0 && req.GetSource() == "" {
