@@ -41,6 +41,10 @@ var moves = []story{
 	{"AServersNamesAreTakenAsTheyAre", aServersNamesAreTakenAsTheyAre},
 	{"AFailedClosingIsToldAtOnce", aFailedClosingIsToldAtOnce},
 	{"AnEmptiedFileHoldsUpNothing", anEmptiedFileHoldsUpNothing},
+	{"AFileOfAnyKindKeepsItsWall", aFileOfAnyKindKeepsItsWall},
+	{"AFileInTwoSharesHasTheRestrictionsOfBoth", aFileInTwoSharesHasTheRestrictionsOfBoth},
+	{"AnEditClosesWithoutStateOrDirectory", anEditClosesWithoutStateOrDirectory},
+	{"ACopyOfATemplateIsOnlySuspected", aCopyOfATemplateIsOnlySuspected},
 	{"AChosenFolderShedsNoGate", aChosenFolderShedsNoGate},
 }
 
@@ -586,4 +590,83 @@ func anEmptiedFileHoldsUpNothing(s *site, _ company) {
 	s.write("new.txt", letter, "")
 	s.pass()
 	require.Equal(s.t, letter, s.served("ana", "todo.txt")+s.served("ana", "new.txt"))
+}
+
+// Two files of a kind without a reader become readable by a rename, and one goes the other way and back.
+func aFileOfAnyKindKeepsItsWall(s *site, _ company) {
+	for _, name := range []string{"suit.dat", "smith/offer.dat", "memo.txt", "open.dat", "stays.txt"} {
+		s.write(name, about(name), "")
+	}
+	s.pass()
+	s.wall("doc", "suit.dat", "memo.txt")
+	s.wall("folder", "smith")
+	for from, to := range map[string]string{"suit.dat": "final.txt", "smith/offer.dat": "sent.txt", "memo.txt": "old.bak", "open.dat": "open.txt"} {
+		s.rename(from, to)
+	}
+	require.Empty(s.t, s.pass().ClosedMore)
+	require.False(s.t, s.pass().Changed)
+	require.Empty(s.t, s.served("ana", "memo.txt"))
+	s.write("old.bak", "Not a word of it is left.", "")
+	s.rename("old.bak", "back.txt")
+	s.pass()
+	s.requireWalled("final.txt", "sent.txt", "back.txt")
+	require.NotEmpty(s.t, s.served(walled, "open.txt"))
+}
+
+// The same share is connected under two names.
+func aFileInTwoSharesHasTheRestrictionsOfBoth(s *site, _ company) {
+	t, twin := s.t, *s
+	twin.source, twin.state = "twin", t.TempDir()
+	twin.startAnswering()
+	for _, name := range []string{"retracted.txt", "walled.txt", "smith/suit.txt", "open.txt"} {
+		s.write(name, about(name), "")
+	}
+	s.pass()
+	twin.pass()
+	s.picket("retract", "claims/retracted.txt")
+	s.wall("doc", "walled.txt")
+	twin.wall("folder", "smith")
+	twin.pass()
+	s.pass()
+	for _, each := range []*site{s, &twin} {
+		each.requireWalled("walled.txt", "smith/suit.txt")
+		require.Empty(t, each.served("ana", "retracted.txt"))
+		require.NotEmpty(t, each.served(walled, "open.txt"))
+	}
+}
+
+func anEditClosesWithoutStateOrDirectory(s *site, _ company) {
+	t := s.t
+	s.write("a.txt", about("Jones"), "")
+	s.write("old.txt", letter, "")
+	require.NoError(t, os.WriteFile(s.domain.Path(s.share, "older.txt"), []byte(secret), 0o666))
+	require.NoError(t, os.Chtimes(s.domain.Path(s.share, "older.txt"), time.Unix(1_700_000_000, 0), time.Unix(1_700_000_000, 0)))
+	s.pass()
+	s.stopAnswering()
+	s.write("a.txt", letter, "")
+	s.state = t.TempDir()
+	s.follow("--every", "50ms")
+	rig.Eventually(t, "the share waits", func() bool { return len(s.note(t.Context(), "claims").WaitsFor) > 0 })
+	require.Equal(t, secret, s.served("ana", "a.txt")+s.served("ana", "older.txt"))
+	s.startAnswering()
+	rig.Eventually(t, "all is served", func() bool { return s.served("ana", "a.txt")+s.served("ana", "old.txt") == letter+letter })
+}
+
+// A walled matter whose form is still blank is deleted. Another is begun from the template, in that pass or a later one.
+func aCopyOfATemplateIsOnlySuspected(s *site, _ company) {
+	for i, matter := range []string{"smith", "brown"} {
+		blank, next := about("a blank form of the kind "+matter), fmt.Sprint("new ", i)
+		s.write("templates/"+matter+".txt", blank, "")
+		s.write(matter+"/form.txt", blank, "")
+		s.pass()
+		s.wall("folder", matter)
+		require.NoError(s.t, s.admin.RemoveAll(matter))
+		for range i {
+			s.pass()
+		}
+		s.write(next+"/form.txt", blank, "")
+		s.pass()
+		s.requireWalled(next + "/form.txt")
+		require.Contains(s.t, s.picket("review"), next+"/form.txt")
+	}
 }

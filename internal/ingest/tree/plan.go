@@ -132,6 +132,9 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	if err := m.matchTexts(ctx); err != nil {
 		return nil, err
 	}
+	if err := t.readOverlap(ctx); err != nil {
+		return nil, err
+	}
 	m.linkTwins()
 	x, err := m.readRegister(ctx)
 	if err != nil {

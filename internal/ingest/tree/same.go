@@ -142,10 +142,15 @@ func (m *matcher) matchText(twins, arrivals []string) {
 		}
 	}
 	hasJustLeft := func(id string) bool { return !isVacant(m.stored[id]) || m.movedTo[id] != "" }
-	m.pairUp(slices.DeleteFunc(slices.Clone(leavers), func(id string) bool { return !hasJustLeft(id) }), arrivals, m.moveText)
+	// The arrival may as well be a copy of a stayer, if the other left earlier, or its server says that the two are not one file.
+	moveText := func(from, to string, isNearest bool) {
+		mayBeCopy := len(stayers) > 0 && (!hasJustLeft(from) || m.shareOf(from) != nil && m.shareOf(to) != nil)
+		m.moveText(from, to, isNearest && (!mayBeCopy || !m.isRestricted(from, to)))
+	}
+	m.pairUp(slices.DeleteFunc(slices.Clone(leavers), func(id string) bool { return !hasJustLeft(id) }), arrivals, moveText)
 	// A file that is only renamed has stood beside those that went earlier.
 	fresh := slices.DeleteFunc(slices.Clone(arrivals), func(id string) bool { return m.formerName(id) != "" })
-	m.pairUp(slices.DeleteFunc(leavers, hasJustLeft), fresh, m.moveText)
+	m.pairUp(slices.DeleteFunc(leavers, hasJustLeft), fresh, moveText)
 	fresh = slices.DeleteFunc(fresh, m.isUnchanged) // one that is back at its own id is no new copy
 	m.recordCopies(slices.DeleteFunc(twins, func(id string) bool { return !slices.Contains(stayers, id) && !m.isRenamed(id) }), fresh)
 }

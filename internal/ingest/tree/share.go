@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"context"
 	"maps"
 	"path"
 	"slices"
@@ -30,6 +31,8 @@ type Share struct {
 	Unlisted map[string]bool
 	// Others has the names of the cluster's connected sources, since release 0.4.0 didn't mark their roots.
 	Others []string
+	// Overlap has the other shares' documents with the identities of this one's files.
+	Overlap []string
 	// Former turns the identities that release 0.4.0 recorded, which were those of its copy, into the server's.
 	Former map[string]string
 }
@@ -142,6 +145,18 @@ func (t *Tree) isConnected(id string) bool {
 	return t.shareOf(id) != nil || r != nil && r.isShare
 }
 
+// readOverlap is for an import that has had no cause to read the other roots.
+func (t *Tree) readOverlap(ctx context.Context) error {
+	if t.options.Share == nil {
+		return nil
+	}
+	unread := slices.DeleteFunc(slices.Clone(t.options.Share.Overlap), func(id string) bool { return t.stored[id] != nil })
+	if len(unread) == 0 {
+		return nil
+	}
+	return t.describe(ctx, unread, false)
+}
+
 // addUnread makes files without text of those that have no document yet, so that the register keeps their identities.
 func (t *Tree) addUnread(share *Share) {
 	for id, f := range share.Files {
@@ -163,6 +178,7 @@ func (m *matcher) linkOtherShares() {
 		}
 	}
 	delete(byIdentity, 0)
+	m.linkOverlaps(byIdentity)
 	for _, to := range m.arrivals {
 		found := slices.DeleteFunc(slices.Clone(byIdentity[m.SharedIdentity(to)]), func(from string) bool { return m.isUnwritten(to) && !m.hasTextOf(to, m.stored[from]) })
 		if same := byText[m.files[to].sketch]; len(same) <= fewHolders && m.isNew(to) { // or else it is a blank form
@@ -173,6 +189,26 @@ func (m *matcher) linkOtherShares() {
 				m.suspect(from, to, quotes|closes|derives, picketv1.Suspicion_REASON_UNCHECKED_FILE)
 			}
 		}
+	}
+}
+
+// linkOverlaps is linkTwins for the files that another share has too, and that this one has had already.
+func (m *matcher) linkOverlaps(byIdentity map[uint64][]string) {
+	var pairs []Move
+	var ids []string
+	for _, f := range m.Files {
+		if m.shareOf(f.ID) == nil || isVacant(m.stored[f.ID]) {
+			continue
+		}
+		for _, from := range besides(f.ID, byIdentity[m.SharedIdentity(f.ID)]) {
+			if doc := m.stored[from]; !doc.GetWithdrawn() && (!m.isUnwritten(f.ID) || m.hasTextOf(f.ID, doc)) {
+				pairs, ids = append(pairs, Move{from, f.ID}), append(ids, from, f.ID)
+			}
+		}
+	}
+	m.readAccess(ids)
+	for _, pair := range pairs {
+		m.linkTwin(pair.From, pair.To)
 	}
 }
 
@@ -238,17 +274,21 @@ func (m *matcher) linkTwins() {
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(id string) bool { return len(files[id].Twins) == 0 || !isValidID(id) })
 	m.readAccess(ids)
 	for _, from := range ids {
-		if !m.hasRestriction(from) {
-			continue
-		}
 		for _, to := range files[from].Twins {
-			b := closes
-			if m.stored[from].GetHasRetractions() && !m.stored[to].GetRetracted() || m.expiresSooner(from, to) {
-				b |= quotes | derives
-			}
-			if to != from && m.Has(to) && (b != closes || m.mayRestrict(from, to)) {
-				m.suspect(from, to, b, picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
-			}
+			m.linkTwin(from, to)
 		}
+	}
+}
+
+func (m *matcher) linkTwin(from, to string) {
+	if to == from || !m.Has(to) || !m.hasRestriction(from) {
+		return
+	}
+	b := closes
+	if m.stored[from].GetHasRetractions() && !m.stored[to].GetRetracted() || m.expiresSooner(from, to) {
+		b |= quotes | derives
+	}
+	if b != closes || m.mayRestrict(from, to) {
+		m.suspect(from, to, b, picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
 	}
 }

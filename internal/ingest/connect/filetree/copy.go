@@ -53,6 +53,8 @@ type copyState struct {
 	Import *imported
 	// Former is that of tree.Share, until an import has given the cluster the server's identities.
 	Former map[string]string `json:",omitempty"`
+	// FormerStamps has, for as long, those of the files that release 0.4.0 had read, by their numbers.
+	FormerStamps map[string]Stamp `json:",omitempty"`
 }
 
 type record struct {
@@ -83,7 +85,8 @@ func openCopy(dir string) (*localCopy, error) {
 	c := &localCopy{dir: dir, savedAt: time.Now()}
 	stored, err := os.ReadFile(c.at(stateFile))
 	if err != nil || json.Unmarshal(stored, &c.state) != nil || c.state.Format != stateFormat || c.state.Files == nil {
-		c.state = copyState{Format: stateFormat, Files: map[string]record{}, Former: formerIdentities(stored, c.at(filesFolder))}
+		c.state = copyState{Format: stateFormat, Files: map[string]record{}}
+		c.state.Former, c.state.FormerStamps = readFormat1(stored, c.at(filesFolder))
 		c.isDirty = true
 	}
 	if err := errors.Join(os.MkdirAll(c.at(filesFolder), 0o700), os.MkdirAll(c.at(asideFolder), 0o700)); err != nil {
@@ -141,9 +144,24 @@ func (r record) hasBytesOf(e *Entry) bool {
 	return r.Hash != nil && r.Number == e.Number && r.Stamp.showsNoWrite(e.Stamp)
 }
 
-// isOutdatedBy reports whether a file is known to have other text than its document.
-func (r record) isOutdatedBy(e *Entry) bool {
-	return r.Hash != nil && (r.Fate == newer || !r.Stamp.isAsLong(e.Stamp))
+// isOutdatedBy reports whether a file may have other text than its document. mayBeEdited decides if no import has had the record's bytes.
+func (r record) isOutdatedBy(e *Entry, mayBeEdited func(*Entry) bool) bool {
+	return r.Hash != nil && (r.Fate == newer || !r.Stamp.isAsLong(e.Stamp)) || r.Fate == unknown && mayBeEdited(e)
+}
+
+// editedSince returns what judges a file without a record, from the start of the last whole pass by the cluster's clock.
+// Shutting them all would close a share for the whole of each upgrade.
+func (c *localCopy) editedSince(lastRead time.Time) func(*Entry) bool {
+	const skew = 5 * time.Minute // as much as a domain lets its servers' clocks differ
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	former := c.state.FormerStamps
+	return func(e *Entry) bool {
+		if was, isKnown := former[e.Number]; isKnown {
+			return !was.isAsLong(e.Stamp)
+		}
+		return !lastRead.IsZero() && max(e.Stamp.Modified, e.Stamp.Changed, e.Stamp.Born) > lastRead.Add(-skew).UnixNano()
+	}
 }
 
 // statusOf changes with every write, and no program can put it back.
@@ -276,6 +294,6 @@ func (c *localCopy) noteImport(last *imported, root string, share *tree.Share) {
 		isWhole = isWhole && f.Copy != tree.Unread
 	}
 	if c.state.Import, c.isDirty = last, true; isWhole && len(share.Unlisted) == 0 {
-		c.state.Former = nil
+		c.state.Former, c.state.FormerStamps = nil, nil
 	}
 }

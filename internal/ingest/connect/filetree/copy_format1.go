@@ -10,9 +10,9 @@ import (
 	"larkmoor.example/picket/internal/ingest/tree"
 )
 
-// formerIdentities reads a state of release 0.4.0, which told the cluster the identities of the copy's own files and folders.
+// readFormat1 reads a state of release 0.4.0, which told the cluster the identities of the copy's own files and folders.
 // It returns the server's for each, so that what is moved during the upgrade is still followed. None of its bytes is trusted.
-func formerIdentities(stored []byte, files string) map[string]string {
+func readFormat1(stored []byte, files string) (former map[string]string, stamps map[string]Stamp) {
 	var state struct {
 		Format  int
 		Records map[string]struct {
@@ -21,12 +21,13 @@ func formerIdentities(stored []byte, files string) map[string]string {
 		}
 	}
 	if json.Unmarshal(stored, &state) != nil || state.Format != 1 {
-		return nil
+		return nil, nil
 	}
-	byInode, former := map[uint64]string{}, map[string]string{}
+	byInode := map[uint64]string{}
+	former, stamps = map[string]string{}, map[string]Stamp{}
 	for number, r := range state.Records {
 		if !strings.HasPrefix(number, "/") { // which stood for a file without one
-			byInode[r.Inode] = identityOf(number, r.Stamp)
+			byInode[r.Inode], stamps[number] = identityOf(number, r.Stamp), r.Stamp
 		}
 	}
 	_ = filepath.WalkDir(files, func(name string, entry fs.DirEntry, err error) error { // what can't be read is known by its text
@@ -39,5 +40,5 @@ func formerIdentities(stored []byte, files string) map[string]string {
 		return nil
 	})
 	delete(former, "")
-	return former
+	return former, stamps
 }

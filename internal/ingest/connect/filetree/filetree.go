@@ -57,6 +57,7 @@ type Source struct {
 
 	// reclaimAt is when an import next looks for walls to reclaim, even if nothing has moved.
 	reclaimAt time.Time
+	overlap   overlap
 	// hasRefilled is set by refill.
 	hasRefilled bool
 }
@@ -209,11 +210,12 @@ func (p *pass) closeByLatest(ctx context.Context) error {
 // latestDemands has the gates of the latest walk, and shuts the documents that it lacks or shows to be outdated.
 func (p *pass) latestDemands() map[string]demand {
 	demands, records := make(map[string]demand, len(p.latest)), p.copy.records()
+	mayBeEdited := p.copy.editedSince(p.turn.Shares()[p.Name].ReadAt)
 	for name := range p.view.served {
 		demands[name] = demand{isShut: true}
 	}
 	for name := range p.latest {
-		if e := p.latest.file(name); e != nil && p.isDocument(name) && (!p.view.served[name] || !records[name].isOutdatedBy(e)) {
+		if e := p.latest.file(name); e != nil && p.isDocument(name) && (!p.view.served[name] || !records[name].isOutdatedBy(e, mayBeEdited)) {
 			demands[name] = demand{gates: e.Rule.Gates}
 		}
 	}

@@ -51,6 +51,8 @@ type Entry struct {
 	IsDir bool
 	// IsPassedOver says that the entry is no part of the source. It counts only if a link leads to it.
 	IsPassedOver bool
+	// HasNoReader says that only its name's ending is to blame. The cluster then keeps its identity, since a rename may end that.
+	HasNoReader bool
 	// Number outlasts a rename, but may go to a later file, or be another disk's too. It is empty if the server gives none.
 	Number string
 	Stamp  Stamp
@@ -121,7 +123,7 @@ func newListing(root string, entries []*Entry) listing {
 	joinTwins(entries)
 	l := make(listing, len(entries))
 	for _, e := range entries {
-		if e.IsPassedOver {
+		if e.IsPassedOver && (!e.HasNoReader || isTemporary(e.Path)) {
 			continue
 		}
 		name := norm.NFC.String(e.Path)
@@ -142,6 +144,11 @@ func newListing(root string, entries []*Entry) listing {
 	return l
 }
 
+// isTemporary is true of what editors leave beside a file while it is open, or being saved.
+func isTemporary(name string) bool {
+	return strings.HasPrefix(path.Base(name), "~$") || strings.EqualFold(path.Ext(name), ".tmp")
+}
+
 // isRefused reports whether a path, or a folder above it, could not be read.
 func (l listing) isRefused(name string) bool {
 	for ; name != "."; name = path.Dir(name) {
@@ -154,7 +161,7 @@ func (l listing) isRefused(name string) bool {
 
 // file returns nil unless the path has a file that could be read.
 func (l listing) file(name string) *Entry {
-	if e := l[name]; e != nil && !e.IsDir && !l.isRefused(name) {
+	if e := l[name]; e != nil && !e.IsDir && !e.HasNoReader && !l.isRefused(name) {
 		return e
 	}
 	return nil

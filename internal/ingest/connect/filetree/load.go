@@ -53,6 +53,9 @@ func (p *pass) mustLoad(ctx context.Context) (bool, error) {
 
 // load is steps 3 and 4, unless nothing has changed.
 func (p *pass) load(ctx context.Context) error {
+	if err := p.lookAtOverlap(ctx); err != nil {
+		return err
+	}
 	if must, err := p.mustLoad(ctx); err != nil || !must {
 		return err
 	}

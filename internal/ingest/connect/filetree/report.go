@@ -38,7 +38,7 @@ func (p *pass) describeFiles() (_ map[Doubt][]string, token string) {
 	doubts, demands := map[Doubt][]string{}, p.finalDemands()
 	for name, e := range p.latest {
 		id := path.Join(p.Name, name)
-		if e.Refused != "" {
+		if e.Refused != "" && !e.HasNoReader {
 			r.CloseMore(string(e.Refused), id)
 			if e.IsDir {
 				p.isPartial = p.isPartial || e.Refused == ErrBrokeOff

@@ -42,6 +42,7 @@ func (p *pass) isWitnessed(name string, r record) bool {
 // survey needs mu.
 func (p *pass) survey() survey {
 	s := survey{Share: &tree.Share{Folders: map[string]string{p.Name: ""}, Unlisted: map[string]bool{}, Former: p.copy.state.Former}}
+	s.Overlap, s.digest = p.overlap.ids, p.overlap.digest
 	found := p.surveyLast(&s)
 	p.surveyEarlier(&s, found)
 	p.surveyStored(&s, found)
@@ -69,6 +70,9 @@ func (p *pass) surveyLast(s *survey) (found map[uint64]bool) {
 			s.Folders[id] = e.identity()
 			continue
 		}
+		if e.HasNoReader && p.view.served[name] { // its converter has been dropped, so it counts as gone
+			continue
+		}
 		f := tree.SharedFile{Identity: e.identity(), IsUnwritten: e.Stamp.Born == e.Stamp.Modified}
 		identity := traces.Identity(f.Identity)
 		for _, twin := range e.twins {
@@ -93,7 +97,9 @@ func (p *pass) surveyLast(s *survey) (found map[uint64]bool) {
 			s.hasNews = s.hasNews || r.Fate == unknown || r.Fate == newer
 			s.digest += xxh3.HashSeed(binary.AppendVarint(slices.Concat([]byte(id), r.Hash), r.Stamp.Modified), identity)
 		}
-		s.Files[id], found[identity] = f, found[identity] || f.Copy != tree.Unread
+		if s.Files[id] = f; !e.HasNoReader {
+			found[identity] = found[identity] || f.Copy != tree.Unread
+		}
 	}
 	delete(found, 0)
 	return found
@@ -108,7 +114,7 @@ func (p *pass) surveyEarlier(s *survey, found map[uint64]bool) {
 				s.Unlisted[p.idOf(name)] = true
 			}
 			switch now := last[name]; {
-			case now != nil && now.IsDir == e.IsDir:
+			case now != nil && now.IsDir == e.IsDir, e.HasNoReader:
 			case e.IsDir:
 				s.Folders[p.idOf(name)] = ""
 			case !found[traces.Identity(e.identity())]:
@@ -158,7 +164,7 @@ func (p *pass) guard(l listing, gone []string, isNew func(*Entry) bool) (problem
 	}
 	added := 0
 	for name, e := range l {
-		isFilled[path.Dir(name)] = true
+		isFilled[path.Dir(name)] = isFilled[path.Dir(name)] || !e.HasNoReader
 		_, isUnloaded := slices.BinarySearch(p.copy.state.Import.unloaded(), p.idOf(name))
 		if l.file(name) != nil && p.isDocument(name) && !p.view.served[name] && !isUnloaded && isNew(e) {
 			added++

@@ -37,6 +37,11 @@ func (s *Source) folderObject(name string) string { return "folder:" + path.Join
 
 // look describes the served documents, some other files, and the folders above them all.
 func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, error) {
+	return s.lookAt(ctx, func(*picketv1.StoredDocument) bool { return true }, others...)
+}
+
+// lookAt is look for some of the documents.
+func (s *Source) lookAt(ctx context.Context, counts func(*picketv1.StoredDocument) bool, others ...map[string]bool) (*view, error) {
 	v := &view{
 		served: map[string]bool{}, retracted: map[string]bool{}, identities: map[string]uint64{}, limits: map[string]string{},
 		access: map[string]*picketv1.ObjectAccess{},
@@ -47,6 +52,9 @@ func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, er
 			return nil, err
 		}
 		for _, doc := range page.GetDocuments() {
+			if !counts(doc) {
+				continue
+			}
 			record, _ := doc.MarshalVT() // this type always encodes
 			v.digest += xxh3.Hash(record)
 			if doc.GetVersion() > 0 && !doc.GetWithdrawn() {

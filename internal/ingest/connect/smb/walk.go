@@ -196,9 +196,11 @@ func (w *walk) describe(c *session, f folder, found []smb2.DirEntryPlus) (entrie
 	for _, item := range found {
 		info := item.FileInfo.(*smb2.FileStat)
 		e := newEntry(path.Join(f.Path, info.Name()), info)
-		e.IsPassedOver = f.IsPassedOver || isHidden(info) || !e.IsDir && !w.wants(info.Name())
+		isConcealed := f.IsPassedOver || isHidden(info)
+		e.HasNoReader = !isConcealed && !e.IsDir && !w.wants(info.Name())
+		e.IsPassedOver = isConcealed || e.HasNoReader
 		// Where folders' rules count, a link may lead into one that is hidden.
-		if isNoFile(info) || e.IsPassedOver && (!w.judge.checksFolders || e.IsDir && snapshots[info.Name()]) || e.IsDir && f.isWithin(e) {
+		if isNoFile(info) || isConcealed && (!w.judge.checksFolders || e.IsDir && snapshots[info.Name()]) || e.IsDir && f.isWithin(e) {
 			continue
 		}
 		entries = append(entries, e)
