@@ -34,8 +34,7 @@ func (n *nights) unlink() {
 	n.links = nil
 }
 
-// moveDuringAWalk moves a file or folder as each folder is listed, in both of a pass's walks. It does so on the server's disk,
-// since no client may rename a folder that another has open.
+// moveDuringAWalk moves a file or folder as each folder is listed, in both of a pass's walks. It does so on the server's disk.
 func (n *nights) moveDuringAWalk() {
 	planned := make(chan [2]string, 2*len(n.folders))
 	for range cap(planned) {

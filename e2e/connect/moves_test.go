@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,6 +46,7 @@ var moves = []story{
 	{"AFileInTwoSharesHasTheRestrictionsOfBoth", aFileInTwoSharesHasTheRestrictionsOfBoth},
 	{"AnEditClosesWithoutStateOrDirectory", anEditClosesWithoutStateOrDirectory},
 	{"ACopyOfATemplateIsOnlySuspected", aCopyOfATemplateIsOnlySuspected},
+	{"AFolderThatIsSeenHalfCopiedKeepsItsWall", aFolderThatIsSeenHalfCopiedKeepsItsWall},
 	{"AChosenFolderShedsNoGate", aChosenFolderShedsNoGate},
 }
 
@@ -621,9 +623,11 @@ func aFileInTwoSharesHasTheRestrictionsOfBoth(s *site, _ company) {
 	for _, name := range []string{"retracted.txt", "walled.txt", "smith/suit.txt", "open.txt"} {
 		s.write(name, about(name), "")
 	}
+	s.write("part.txt", strings.Repeat(letter+" ", 3)+"\n\n"+strings.Repeat(secret+" ", 3), "")
 	s.pass()
 	twin.pass()
 	s.picket("retract", "claims/retracted.txt")
+	s.picket("retract", "claims/part.txt", "--version", "1", "--chunks", "1")
 	s.wall("doc", "walled.txt")
 	twin.wall("folder", "smith")
 	twin.pass()
@@ -632,6 +636,8 @@ func aFileInTwoSharesHasTheRestrictionsOfBoth(s *site, _ company) {
 		each.requireWalled("walled.txt", "smith/suit.txt")
 		require.Empty(t, each.served("ana", "retracted.txt"))
 		require.NotEmpty(t, each.served(walled, "open.txt"))
+		require.Contains(t, each.served("ana", "part.txt"), letter)
+		require.NotContains(t, each.served("ana", "part.txt"), secret)
 	}
 }
 
@@ -669,4 +675,31 @@ func aCopyOfATemplateIsOnlySuspected(s *site, _ company) {
 		s.requireWalled(next + "/form.txt")
 		require.Contains(s.t, s.picket("review"), next+"/form.txt")
 	}
+}
+
+// Three walled matters are dragged to another share, and a pass there falls in the midst. It sees a standard form, an empty file,
+// and a folder that has a letter of its own.
+func aFolderThatIsSeenHalfCopiedKeepsItsWall(s *site, _ company) {
+	other, matters := s.another(), []string{"smith", "brown", "jones"}
+	for _, matter := range append(matters, "patel", "novak", "weiss") {
+		s.write(matter+"/form.txt", footer, "")
+		s.write(matter+"/suit.txt", about(matter), "")
+	}
+	s.pass()
+	s.wall("folder", matters...)
+	other.write("smith/form.txt", footer, "")
+	other.write("brown/suit.txt", "", "")
+	other.write("jones/own.txt", letter, "")
+	other.pass()
+	for _, matter := range matters {
+		other.write(matter+"/suit.txt", about(matter), "")
+		require.NoError(s.t, s.admin.RemoveAll(matter))
+	}
+	other.pass()
+	for _, matter := range matters {
+		other.write(matter+"/advice.txt", "Counsel has advised on "+matter, "")
+	}
+	other.pass()
+	other.requireWalled("smith/advice.txt", "brown/advice.txt", "jones/suit.txt")
+	require.NotEmpty(s.t, other.served(walled, "jones/advice.txt"))
 }

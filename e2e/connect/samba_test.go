@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/ingest/connect/filetree"
 	"larkmoor.example/picket/internal/lab/sambatest"
 )
 
@@ -47,4 +48,34 @@ func sambasDiskHasItsSay(s *site, c company) {
 		assert.Equal(t, f.isServed, unix.served("ana", f.name) != "", f.name)
 		assert.True(t, f.isServed && refusal == nil || !f.isServed && strings.Contains(remarks, f.name), f.name)
 	}
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(b []byte) (int, error) {
+	f(b)
+	return len(b), nil
+}
+
+// A person renames a folder while the connector lists it, and renames and deletes a file while that is fetched.
+func whatIsBeingReadCanBeRenamedAndDeleted(s *site, _ company) {
+	t, m := s.t, &meddler{}
+	s.write("claims/a.txt", letter, "")
+	s.meddled(m)
+	var file filetree.Entry
+	require.NoError(t, m.Server.Walk(t.Context(), func(string) bool { return true }, func(entries []*filetree.Entry) {
+		if !entries[0].IsDir {
+			file = *entries[0]
+			assert.NoError(t, s.domain.AsAPerson(s.share, "rename", "claims", "closed"))
+		}
+	}))
+	reader, err := m.Server.Open(t.Context())
+	require.NoError(t, err)
+	defer reader.Close()
+	file.Path = "closed/a.txt"
+	_ = reader.Read(t.Context(), &file, writerFunc(func([]byte) { // either outcome is right
+		assert.NoError(t, s.domain.AsAPerson(s.share, "rename", `closed\a.txt`, "b.txt"))
+		assert.NoError(t, s.domain.AsAPerson(s.share, "unlink", "b.txt"))
+	}))
+	require.NoFileExists(t, s.domain.Path(s.share, "closed/a.txt"))
 }

@@ -54,6 +54,7 @@ var stories = []story{
 	{"SambasDiskHasItsSay", sambasDiskHasItsSay},
 	{"AJoinerGetsNothingThatHerGroupHasLost", aJoinerGetsNothingThatHerGroupHasLost},
 	{"AnOvertakenConnectorOpensNothing", anOvertakenConnectorOpensNothing},
+	{"WhatIsBeingReadCanBeRenamedAndDeleted", whatIsBeingReadCanBeRenamedAndDeleted},
 	{"APurgeReachesTheCopy", aPurgeReachesTheCopy},
 	{"OnlyTheConnectorOpensItsRules", onlyTheConnectorOpensItsRules},
 	{"AnExportServesNothingUntilItIsConnected", anExportServesNothingUntilItIsConnected},

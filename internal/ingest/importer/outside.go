@@ -13,21 +13,30 @@ import (
 // retractOutside stops serving the retracted text that has moved to files outside the import. Where it can't, it
 // warns: their documents have the marks by now, and their next import applies those.
 func (l *loader) retractOutside(ctx context.Context) error {
-	var done []string
-	unreached := l.plannedMoves.Unreached
-	for _, r := range l.plannedMoves.Retractions { // one by one, since a conflict refuses a whole request
+	done, refused, err := l.retractEach(ctx, l.plannedMoves.Retractions)
+	l.warn("retracted text has moved to these files outside the import, and is now retracted there too", done)
+	l.warn("retracted text has moved to these files outside the import, and is served until you import them", append(l.plannedMoves.Unreached, refused...))
+	if err != nil {
+		return err
+	}
+	done, _, err = l.retractEach(ctx, l.plannedMoves.TwinRetractions) // after a conflict the next import sees the new version
+	l.warn("these files have been retracted under another of their paths, and now are here too", done)
+	return err
+}
+
+// retractEach goes one by one, since a conflict refuses a whole request.
+func (l *loader) retractEach(ctx context.Context, retractions []*picketv1.Retraction) (done, refused []string, _ error) {
+	for _, r := range retractions {
 		req := &picketv1.RetractDocumentsRequest{Retractions: []*picketv1.Retraction{r}, RequestId: keys.FeedRequestID(l.sourceName(), rand.Text())}
 		_, err := patiently(ctx, l.cluster.RetractDocuments, req)
 		switch l.noteWrite(err); {
 		case err == nil:
 			done = append(done, r.GetDocumentId())
 		case isConflict(err), connect.CodeOf(err) == connect.CodePermissionDenied:
-			unreached = append(unreached, r.GetDocumentId())
+			refused = append(refused, r.GetDocumentId())
 		default:
-			return err
+			return nil, nil, err
 		}
 	}
-	l.warn("retracted text has moved to these files outside the import, and is now retracted there too", done)
-	l.warn("retracted text has moved to these files outside the import, and is served until you import them", unreached)
-	return nil
+	return done, refused, nil
 }

@@ -64,6 +64,13 @@ func (x *textlessMatcher) folderPairs(c census, isVacated func(folder string) bo
 	for pair, isSame := range x.sameFolders {
 		isRenamed[pair.To] = isRenamed[pair.To] || isSame && c.before[pair.From] && x.shareOf(pair.To) != nil
 	}
+	isBegunCopy := map[Move]bool{}
+	isNew := func(pair Move) bool {
+		if _, isKnown := isBegunCopy[pair]; !isKnown && c.before[pair.To] {
+			isBegunCopy[pair] = (isVacated(pair.From) || x.isOutOfSight(pair.From)) && x.isBegunCopy(pair)
+		}
+		return !c.before[pair.To] || isBegunCopy[pair]
+	}
 	for _, l := range x.links {
 		isTaken := l.is(succeeds) || slices.Contains(x.became[l.From], l.To)
 		// A file that may be a missing one speaks only for a folder that is missing too.
@@ -71,12 +78,39 @@ func (x *textlessMatcher) folderPairs(c census, isVacated func(folder string) bo
 		for _, pair := range x.above(l.Move) {
 			if _, hasNumber := x.sameFolders[pair]; hasNumber { // one of its files bears the number out
 				pairs[pair] = pairs[pair] || isTaken
-			} else if !c.before[pair.To] && !isRenamed[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From) || x.isOutOfSight(l.From))) {
+			} else if !isRenamed[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From) || x.isOutOfSight(l.From))) && isNew(pair) {
 				pairs[pair] = false
 			}
 		}
 	}
 	return pairs
+}
+
+// isBegunCopy reports whether a share's folder has another's name, and has had only files at paths that the other had too.
+// A pass may have seen it while it was being copied, before any file that links the two had come.
+func (x *textlessMatcher) isBegunCopy(pair Move) bool {
+	if x.shareOf(pair.To) == nil || path.Base(pair.From) != path.Base(pair.To) {
+		return false
+	}
+	isOwn := func(id string) bool {
+		if !isWithin(id, pair.To) {
+			return false
+		}
+		other := pair.From + id[len(pair.To):]
+		_, isRegistered := x.before[other]
+		return x.stored[other] == nil && !isRegistered
+	}
+	for id, doc := range x.stored {
+		if isServed(doc) && isOwn(id) {
+			return false
+		}
+	}
+	for id, entry := range x.before {
+		if !entry.Gone && isOwn(id) {
+			return false
+		}
+	}
+	return true
 }
 
 // folderMoves returns the carries of those pairs. An outer folder comes before those in it.

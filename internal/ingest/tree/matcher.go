@@ -56,6 +56,8 @@ type matcher struct {
 	transfers map[string]map[traceset.Trace][]*picketv1.Transfer
 	outside   map[string]*outsideFile
 	histories map[string]age.History
+	// twinLinks has the links between the paths of one file.
+	twinLinks []*link
 }
 
 func (t *Tree) newMatcher(ctx context.Context, c Circumstances) *matcher {

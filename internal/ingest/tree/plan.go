@@ -39,6 +39,8 @@ type Plan struct {
 	// Unreached is the documents with such text whose files are changed or elsewhere, so that its positions aren't known.
 	Retractions []*picketv1.Retraction
 	Unreached   []string
+	// TwinRetractions is what has been retracted under another path of a share's file.
+	TwinRetractions []*picketv1.Retraction
 
 	// Unread is the documents that may have lost text to another file, and that can't be read. With any, the plan
 	// may lack links, and must not be carried out. Uncompared is the others that can't be read.
@@ -169,6 +171,7 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	x.noteCompared()
 	plan.Register = x.changes
 	m.retractOutside(plan)
+	m.retractTwins(plan)
 	if err := t.withdrawDuplicates(ctx, m.gone, plan); err != nil {
 		return nil, err
 	}

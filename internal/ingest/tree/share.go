@@ -289,6 +289,24 @@ func (m *matcher) linkTwin(from, to string) {
 		b |= quotes | derives
 	}
 	if b != closes || m.mayRestrict(from, to) {
-		m.suspect(from, to, b, picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
+		m.twinLinks = append(m.twinLinks, m.suspect(from, to, b, picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...))
+	}
+}
+
+// retractTwins fills in the plan's TwinRetractions. A put can't bring those: an unchanged file takes nothing again from a
+// document that it is linked to already, as a twin is that was loaded later.
+func (m *matcher) retractTwins(plan *Plan) {
+	for _, l := range m.twinLinks {
+		from, to := m.stored[l.From], m.stored[l.To]
+		if !isServed(to) || !m.isUnchanged(l.To) {
+			continue
+		}
+		lacking := slices.DeleteFunc(slices.Clone(from.GetRetractedChunks()), func(i uint32) bool { return slices.Contains(to.GetRetractedChunks(), i) })
+		if isWhollyRetracted(from) {
+			plan.TwinRetractions = append(plan.TwinRetractions, &picketv1.Retraction{DocumentId: l.To})
+		} else if len(lacking) > 0 && m.hasTextOf(l.To, from) && from.GetChunks() == to.GetChunks() {
+			r := &picketv1.Retraction{DocumentId: l.To, Chunks: lacking, ExpectedVersion: new(to.GetVersion()), Inherited: true}
+			plan.TwinRetractions = append(plan.TwinRetractions, r)
+		}
 	}
 }

@@ -2,7 +2,9 @@ package sambatest
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"os/exec"
 	"strings"
 
 	"github.com/cloudsoda/go-smb2"
@@ -64,4 +66,27 @@ func (s *Share) SetRules(name, descriptor string) {
 func (d *Domain) SetShareRules(share, descriptor string) {
 	d.t.Helper()
 	d.run("sharesec", "--configfile", d.Path("smb.conf"), share, "--setsddl", descriptor)
+}
+
+// sambasClient runs one method of Samba's own client, which is a module of the system's Python.
+const sambasClient = `
+import sys
+from samba import credentials
+from samba.samba3 import libsmb_samba_internal as smb, param
+conf, host, login, share, method, *args = sys.argv[1:]
+lp, who = param.get_context(), credentials.Credentials()
+lp.load(conf)
+who.guess(lp)
+who.parse_string(login)
+who.set_kerberos_state(credentials.DONT_USE_KERBEROS)
+getattr(smb.Conn(host, share, lp, who), method)(*args)
+`
+
+// AsAPerson calls "rename" or "unlink" as Admin. Unlike a Share, and like Explorer, it lets others go on reading meanwhile.
+func (d *Domain) AsAPerson(share, method string, paths ...string) error {
+	args := append([]string{"-c", sambasClient, d.Path("smb.conf"), Host, `PICKET\` + Admin + "%" + Password, share, method}, paths...)
+	if output, err := exec.Command("/usr/bin/python3", args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
 }

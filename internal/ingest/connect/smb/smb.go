@@ -72,6 +72,7 @@ func (c watchedConn) Read(b []byte) (int, error) {
 
 // These statuses are in MS-ERREF.
 const (
+	statusDeletePending    = 0xC0000056
 	statusSharingViolation = 0xC0000043
 	statusLockConflict     = 0xC0000054
 	statusBadNetworkName   = 0xC00000CC
@@ -144,7 +145,7 @@ func markRefusal(err error) error {
 // blame returns an Unreadable if the server has refused one file or folder. Any other error is the connection's.
 func (c *session) blame(err error) error {
 	switch status := statusOf(err); {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist) || status == statusDeletePending:
 		return filetree.ErrChanging
 	case errors.Is(err, fs.ErrPermission):
 		return errRefused
@@ -160,7 +161,7 @@ func (c *session) blame(err error) error {
 
 // Read implements filetree.Reader.
 func (c *session) Read(_ context.Context, e *filetree.Entry, to io.Writer) error {
-	file, err := c.share.Open(e.Path)
+	file, err := c.open(e.Path)
 	if err != nil {
 		return c.blame(err)
 	}

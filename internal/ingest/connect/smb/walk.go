@@ -67,7 +67,7 @@ func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([
 		return err
 	}
 	s.domain.Store(w.judge.domain)
-	dir, err := first.share.Open("")
+	dir, err := first.open("")
 	var info fs.FileInfo
 	if err == nil {
 		info, err = dir.Stat() // only that of an open folder has its number
@@ -161,7 +161,7 @@ func (w *walk) work(ctx context.Context, c *session) (err error) {
 // read lists a folder, and returns those in it. It tells of a large one piece by piece, so that no closing waits for the rest.
 func (w *walk) read(c *session, f folder) (folders []folder, _ error) {
 	const piece = 1000
-	dir, err := c.share.Open(f.Path)
+	dir, err := c.open(f.Path)
 	isOpen := err == nil
 	if isOpen {
 		defer dir.Close()
