@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
 
@@ -26,17 +27,40 @@ const (
 
 // keys hands out toggles, moves or volatile documents, each to one write at a time.
 type keys struct {
-	first   int
-	weights larkmoor.Weighted
-	busy    []atomic.Bool
+	// Those from first up to end are drawn.
+	first, end int
+	weights    larkmoor.Weighted
+	busy       []atomic.Bool
 }
 
 func newKeys(first, end int) *keys {
-	return &keys{first: first, weights: larkmoor.Zipf(end - first), busy: make([]atomic.Bool, end)}
+	return &keys{first: first, end: end, weights: larkmoor.Zipf(end - first), busy: make([]atomic.Bool, end)}
 }
 
 func (k *keys) take(key int) bool { return k.busy[key].CompareAndSwap(false, true) }
 func (k *keys) release(key int)   { k.busy[key].Store(false) }
+
+func (k *keys) releaseAll(keys []int) {
+	for _, key := range keys {
+		k.release(key)
+	}
+}
+
+// awaitAll takes some keys, unless ctx ends first.
+func (k *keys) awaitAll(ctx context.Context, keys []int) bool {
+	for taken := 0; taken < len(keys); {
+		switch {
+		case ctx.Err() != nil:
+			k.releaseAll(keys[:taken])
+			return false
+		case k.take(keys[taken]):
+			taken++
+		default:
+			clock.Sleep(ctx, 10*time.Millisecond)
+		}
+	}
+	return true
+}
 
 // draw takes a key, unless nearly all are busy.
 func (k *keys) draw(random *rand.Rand) (key int, ok bool) {

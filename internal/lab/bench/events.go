@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"larkmoor.example/picket/internal/base/clock"
@@ -16,8 +17,9 @@ const (
 	RemoveGroup = "remove-group"
 	// RetractionStorm retracts every volatile document once.
 	RetractionStorm = "retraction-storm"
-	// ReissueStorm retracts volatile documents and puts a new edition of each, round and round, for as long as an
-	// event's effect is measured. It passes over those whose last turn hasn't ended.
+	// ReissueStorm retracts documents and puts a new edition of each, round and round, for as long as an event's effect is
+	// measured. They are a quarter of a disposable corpus, or else the volatile ones. Each batch has a caller of its own, who
+	// repeats its writes until they have an outcome.
 	ReissueStorm = "reissue-storm"
 	// Outside stages nothing, and judges a fault that someone else causes as it would the loss of a zone.
 	Outside = "outside"
@@ -45,9 +47,7 @@ func (r *run) stageEvent(ctx, more context.Context, at time.Time) {
 			r.finish(&r.eventWrites, due, r.retract(ctx, batch, true))
 		})
 	case ReissueStorm:
-		for end := at.Add(aftermath); at.Before(end) && more.Err() == nil; {
-			at = r.storm(more, at, reissueRate, func(due time.Time, batch []int) { r.reissue(ctx, due, batch) })
-		}
+		r.stageReissues(ctx, more, at)
 	case RemoveGroup:
 		r.finish(&r.eventWrites, at, r.set(ctx, larkmoor.LibraryToggle, false))
 		<-more.Done()
@@ -75,8 +75,8 @@ func (r *run) pause(ctx context.Context, d time.Duration) error {
 	return system.Pause(ctx, r.Pause, d)
 }
 
-// storm goes once through the volatile documents, or until the event is over. It returns when the next batch is due.
-func (r *run) storm(more context.Context, at time.Time, rate time.Duration, write func(due time.Time, batch []int)) time.Time {
+// storm goes once through the volatile documents, or until the event is over.
+func (r *run) storm(more context.Context, at time.Time, rate time.Duration, write func(due time.Time, batch []int)) {
 	for batch := range slices.Chunk(sequence[int](larkmoor.FirstChurnDocument, len(r.world.Volatile)), stormBatch) {
 		if at.Sub(r.eventTime) >= aftermath || !clock.Sleep(more, time.Until(at)) {
 			break
@@ -88,12 +88,31 @@ func (r *run) storm(more context.Context, at time.Time, rate time.Duration, writ
 		}
 		r.background.Go(func() {
 			write(due, batch)
-			for _, place := range batch {
-				r.documents.release(place)
+			r.documents.releaseAll(batch)
+		})
+	}
+}
+
+// stageReissues keeps to its rate however slow the writes are. A turn waits for the last one of its documents, unless more ends.
+func (r *run) stageReissues(ctx, more context.Context, at time.Time) {
+	end := r.documents.end
+	if r.Disposable {
+		end = max(end, r.world.Documents/4)
+	}
+	batches := slices.Collect(slices.Chunk(sequence[int](larkmoor.FirstChurnDocument, end), stormBatch))
+	callers := make([]sync.Mutex, len(batches))
+	for turn := 0; at.Sub(r.eventTime) < aftermath && clock.Sleep(more, time.Until(at)); turn++ {
+		due, batch, caller := at, batches[turn%len(batches)], &callers[turn%len(batches)]
+		at = at.Add(stormBatch * time.Second / reissueRate)
+		r.background.Go(func() {
+			caller.Lock()
+			defer caller.Unlock()
+			if r.documents.awaitAll(more, batch) {
+				r.reissue(ctx, due, batch)
+				r.documents.releaseAll(batch)
 			}
 		})
 	}
-	return at
 }
 
 func (r *run) reissue(ctx context.Context, due time.Time, batch []int) {

@@ -151,7 +151,7 @@ func (r *run) reindex(ctx, more context.Context, end time.Time) {
 	r.overload.searchable = time.Since(lastPut)
 }
 
-// makeAllVolatile lets a Reindex put every document, while the churn keeps to the same ones as before.
+// makeAllVolatile lets a Reindex or a ReissueStorm put any document, while the churn keeps to the same ones as before.
 func (r *run) makeAllVolatile() {
 	r.history.MakeAllVolatile()
 	r.documents.busy = make([]atomic.Bool, len(r.world.Volatile))

@@ -115,7 +115,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.prepareZones(ctx); err != nil {
 		return err
 	}
-	if r.Event == Reindex && r.Disposable {
+	if (r.Event == Reindex || r.Event == ReissueStorm) && r.Disposable {
 		defer r.makeAllVolatile()
 	}
 	r.id = r.acknowledged().Versions
