@@ -103,7 +103,11 @@ func (g *gateway) routes() http.Handler {
 	var services []string
 	api := func(path string, service http.Handler) {
 		services = append(services, strings.Trim(path, "/"))
-		mux.Handle(path, g.writes.NoteArrival(g.guard(explainProtocol(service))))
+		handler := g.writes.NoteArrival(g.guard(explainProtocol(service)))
+		if strings.Trim(path, "/") == picketv1connect.DocumentServiceName {
+			handler = g.writes.SlowRefusals(handler)
+		}
+		mux.Handle(path, handler)
 	}
 	api(picketv1connect.NewSearchServiceHandler(g.reads, options))
 	api(picketv1connect.NewPermissionServiceHandler(g.writes, options))

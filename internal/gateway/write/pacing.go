@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/clock"
-	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -39,7 +39,8 @@ const (
 // No restriction waits for it.
 type pacing struct {
 	*inflow.Regulator
-	intake atomic.Pointer[fanout.Intake]
+	intake   atomic.Pointer[fanout.Intake]
+	refusals *rate.Limiter
 	// countChunks returns how many some stored documents have.
 	countChunks func(ids []string) int
 }
@@ -95,7 +96,7 @@ func (svc *Service) RefuseUnread(ctx context.Context, outline func() *picketv1.P
 	}
 	flow, isPaced := svc.flowOf(ctx, req)
 	if isPaced && svc.pacing.Refuses(time.Now(), flow, sizeOf(ctx)) && !svc.isRepeat(ctx, req.RequestId) {
-		return errNotSoon()
+		return errNotSoon(ctx)
 	}
 	return nil
 }
@@ -148,7 +149,7 @@ func (svc *Service) awaitTurn(ctx context.Context, flow inflow.Flow, size int, r
 		if svc.isRepeat(ctx, requestID) {
 			return nil, nil
 		}
-		return nil, errNotSoon()
+		return nil, errNotSoon(ctx)
 	}
 	select {
 	case <-put.Admitted:
@@ -160,7 +161,7 @@ func (svc *Service) awaitTurn(ctx context.Context, flow inflow.Flow, size int, r
 		case <-put.Admitted:
 			return &pacedPut{Put: put}, nil
 		case <-time.After(longestWait):
-			err = errNotSoon()
+			err = errNotSoon(ctx)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -177,11 +178,6 @@ func (svc *Service) isRepeat(ctx context.Context, requestID string) bool {
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	return svc.Stores[token.Versions].CheckID(credential.Of(ctx).Name, requestID).Refusal(brief) != nil
-}
-
-func errNotSoon() error {
-	return refusal.Overloaded("this key's puts come faster than they can be made searchable, so this attempt did nothing: " +
-		"send it again later with the same request_id, and fewer at a time")
 }
 
 func (p *pacing) leave(put *pacedPut) {

@@ -2,10 +2,15 @@ package write
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -70,4 +75,38 @@ func TestOnlyVerdictsThatMakeRowsWaitForTheIndex(t *testing.T) {
 	free, costly := verdicts{notes, []string{"struck"}}.split()
 	require.Equal(t, notes[1:2], free)
 	require.Len(t, costly, 2)
+}
+
+// A thousand callers repeat each refused put at once.
+func TestCallersWhoRepeatAtOnceCostFewRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callers, seconds = 1000, 40
+		svc := &Service{}
+		svc.pacing.refusals = newRefusalLimiter()
+		var refused atomic.Int64
+		handler := svc.SlowRefusals(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost && errNotSoon(r.Context()) != nil {
+				refused.Add(1)
+			}
+		}))
+		call := func(method string) time.Duration {
+			began := time.Now()
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), method, "/", nil))
+			return time.Since(began)
+		}
+		require.Zero(t, call(http.MethodPost), "a lone refusal comes at once")
+		var running sync.WaitGroup
+		end := time.Now().Add(seconds * time.Second)
+		for range callers {
+			running.Go(func() {
+				for ; time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					assert.LessOrEqual(t, call(http.MethodPost), longestRefusal)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, call(http.MethodGet), "and so does any other answer")
+		running.Wait()
+		require.Less(t, refused.Load(), int64(callers*seconds/3))
+	})
 }

@@ -48,7 +48,7 @@ type Service struct {
 func New(v *view.View, keeper *secrets.Keeper) *Service {
 	svc := &Service{View: v, secrets: keeper}
 	svc.pacing.Regulator = inflow.New(defaultLead, mostWaitingBytes)
-	svc.pacing.countChunks = svc.countChunks
+	svc.pacing.countChunks, svc.pacing.refusals = svc.countChunks, newRefusalLimiter()
 	svc.traces.open(v.Node.DataDir)
 	svc.noteRemovals()
 	svc.serveEndpoint()
