@@ -35,6 +35,22 @@ func TestChooseWeighsSpeedAgainstLoad(t *testing.T) {
 	require.Equal(t, 1, s.choose(lightRoute, 0, token.Pair{}), "the slow one gets another chance")
 }
 
+func TestAColdReplicaIsAskedOnlyWhenNoWarmOneIsFree(t *testing.T) {
+	cold, warm := &replica{}, &replica{}
+	s := &shard{replicas: []*replica{cold, warm}}
+	cold.progress.Store(&wire.Progress{Cold: true})
+	warm.progress.Store(&wire.Progress{})
+	warm.routes[lightRoute].inFlight.Store(doubling)
+	require.Equal(t, 1, s.choose(lightRoute, 0, token.Pair{}))
+
+	warm.routes[lightRoute].inFlight.Store(coldFactor * doubling)
+	require.Equal(t, 0, s.choose(lightRoute, 0, token.Pair{}), "one warm replica can't do the work of all")
+
+	warm.routes[lightRoute].inFlight.Store(1)
+	warm.progress.Store(&wire.Progress{Cold: true})
+	require.Equal(t, 0, s.choose(lightRoute, 0, token.Pair{}))
+}
+
 func TestAStaleReplicaRelievesAFreshOneUnlessItIsFarBehind(t *testing.T) {
 	fresh, stale := &replica{}, &replica{}
 	s := &shard{replicas: []*replica{fresh, stale}}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/index/shard"
@@ -30,6 +31,8 @@ type putsUnderWay struct {
 	begun int64
 	// docs has the hashes of each put's documents, by the put's number.
 	docs map[int64][]uint64
+	// since has when each began.
+	since map[int64]time.Time
 }
 
 func (p *putsUnderWay) begin(blobs []content.Blob) (end func()) {
@@ -40,16 +43,27 @@ func (p *putsUnderWay) begin(blobs []content.Blob) (end func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.docs == nil {
-		p.docs = map[int64][]uint64{}
+		p.docs, p.since = map[int64][]uint64{}, map[int64]time.Time{}
 	}
 	p.begun++
 	number := p.begun
-	p.docs[number] = docs
+	p.docs[number], p.since[number] = docs, time.Now()
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.docs, number)
+		delete(p.since, number)
 	}
+}
+
+// longestWait returns how long the oldest has taken so far.
+func (p *putsUnderWay) longestWait(now time.Time) (longest time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, since := range p.since {
+		longest = max(longest, now.Sub(since))
+	}
+	return longest
 }
 
 // putCounts says that so many puts have begun, and that all up to some number have ended.

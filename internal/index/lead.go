@@ -14,24 +14,30 @@ const (
 	searchedLead, unsearchedLead, firstLoadLead = time.Second, 12 * time.Second, time.Hour
 	// searchedFor is how long a search counts.
 	searchedFor = 5 * time.Second
+	// A disk counts as hung once some content has taken longestStore to reach it.
+	longestStore = 5 * time.Second
 )
 
 // withPutLead returns the progress of a view that is serving.
 func (v *view) withPutLead(now time.Time) *wire.Progress {
 	p, r := v.progress, v.replica
-	stuckAt := r.versions.stuckAt.Load()
-	isFollowing := stuckAt != nil && now.Before(*stuckAt)
-	lead := putLead(isFollowing, now, r.shard.LastSearched(), v.memoryPressure())
+	lead := putLead(r.isMoving(now), now, r.shard.LastSearched(), v.memoryPressure())
 	return &wire.Progress{
 		Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory, Versions: p.Versions, VersionsHistory: p.VersionsHistory,
-		Covers: p.Covers, PutLeadMs: uint32(lead.Milliseconds()),
+		Covers: p.Covers, PutLeadMs: uint32(lead.Milliseconds()), Cold: r.shard.IsCold(),
 	}
 }
 
+// isMoving reports whether the replica follows the version store, and its disk takes the content that it fetches.
+func (r *replica) isMoving(now time.Time) bool {
+	stuckAt := r.versions.stuckAt.Load()
+	return stuckAt != nil && now.Before(*stuckAt) && r.puts.longestWait(now) < longestStore
+}
+
 // putLead is 0 for a node that is cut off from the version store, or whose disk hangs, which fewer puts would not help.
-func putLead(isFollowing bool, now, searched time.Time, memoryPressure float64) time.Duration {
+func putLead(isMoving bool, now, searched time.Time, memoryPressure float64) time.Duration {
 	switch {
-	case !isFollowing:
+	case !isMoving:
 		return 0
 	case now.Sub(searched) < searchedFor, memoryPressure > 0:
 		return searchedLead

@@ -22,3 +22,14 @@ func TestANodeRestsTheLongerTheLessMemoryItHasButNeverStops(t *testing.T) {
 	require.Equal(t, 80*time.Millisecond, restAfter(10*time.Millisecond, 1))
 	require.Equal(t, followWait, restAfter(time.Minute, 1))
 }
+
+// The feed goes on while a fetch hangs on the disk, but the replica's progress stands still. Puts must not wait for that.
+func TestANodeWhoseDiskHangsAsksForNoPace(t *testing.T) {
+	r, now := &replica{node: &node{}}, time.Now()
+	r.versions.stuckAt.Store(new(now.Add(time.Hour)))
+	end := r.puts.begin(nil)
+	require.True(t, r.isMoving(now))
+	require.False(t, r.isMoving(time.Now().Add(longestStore)))
+	end()
+	require.True(t, r.isMoving(time.Now().Add(longestStore)))
+}

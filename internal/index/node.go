@@ -77,6 +77,7 @@ type node struct {
 	// waitingForDisk holds one for each fetch of passages that are not in memory.
 	waitingForDisk *semaphore.Weighted
 	cache          cacheWatch
+	paging         atomic.Int64
 	// sweepWanted rings when somebody waits for a purge.
 	sweepWanted bell
 	purges      purges
@@ -110,6 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	n.serveSearches(ctx, &tasks)
 	tasks.Go(func() { n.recheck(ctx) })
+	tasks.Go(func() { n.watchPaging(ctx) })
 	n.serveContent()
 	n.serveSegments()
 	n.Server.Handle(wire.MethodRemains, transport.Handler(n.remains))

@@ -140,10 +140,10 @@ func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 		size = n.measure(v.replica.shard)
 	}
 	return &wire.NodeStatus{
-		Ready: v.ready(), Problem: cmp.Or(n.problem(v), segmentsProblem(stats)), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
-		Warnings: slices.Concat(warnings(stats), outgrown(size, stats.Documents, stats.Rows, n.space.Dimensions), v.memoryWarnings()), Size: size,
+		Ready: v.ready(), Problem: cmp.Or(n.problem(v), v.shardProblem()), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
+		Warnings: slices.Concat(warnings(stats), outgrown(size, stats.Documents, stats.Rows, n.space.Dimensions), v.memoryWarnings(), n.pagingWarnings(v)), Size: size,
 		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
-		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
+		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging || v.serving && v.replica.shard.IsCold(),
 		Digest: v.digest, MissingContent: uint64(v.missing), LagMicros: v.lag().Microseconds(),
 	}, nil
 }
@@ -155,8 +155,16 @@ func (v *view) stats() (stats shard.Stats) {
 	return stats
 }
 
-// ready reports whether the whole shard can be searched, by words too. A rolling restart waits for that.
-func (v *view) ready() bool { return v.whole && segmentsProblem(v.stats()) == "" }
+// ready reports whether the whole shard can be searched, by words too, and at its usual cost. A rolling restart waits for that.
+func (v *view) ready() bool { return v.whole && v.shardProblem() == "" }
+
+func (v *view) shardProblem() string {
+	problem := segmentsProblem(v.stats())
+	if problem == "" && v.serving && v.replica.shard.IsWarming() {
+		return "is reading new segments into memory: it answers meanwhile, but more slowly, so gateways prefer its peers"
+	}
+	return problem
+}
 
 func segmentsProblem(stats shard.Stats) string {
 	if stats.DamagedRows > 0 {

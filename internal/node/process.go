@@ -64,7 +64,8 @@ func appendUsage(status []byte) []byte {
 		return status
 	}
 	memory, _ := self.NewStatus()
-	usage, _ := (&wire.NodeStatus{ResidentBytes: memory.VmRSS, AnonymousBytes: memory.RssAnon}).MarshalVT()
+	stat, _ := self.Stat()
+	usage, _ := (&wire.NodeStatus{ResidentBytes: memory.VmRSS, AnonymousBytes: memory.RssAnon, MajorFaults: uint64(stat.MajFlt)}).MarshalVT()
 	return slices.Concat(status, usage)
 }
 

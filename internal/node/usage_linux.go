@@ -19,6 +19,7 @@ var (
 	hostSegmentsOut = describeUsage("host_tcp_segments_out_total", "TCP segments that its whole host sent.")
 	ioCalls         = describeUsage("io_calls_total", "System calls that read or wrote a socket or a file.")
 	sleeps          = describeUsage("sleeps_total", "Times that one of its threads waited in the kernel.")
+	majorFaults     = describeUsage("major_faults_total", "Times that one of its threads waited for a page from the disk.")
 	anonymousBytes  = describeUsage("anonymous_bytes", "The part of its resident memory that no file backs.")
 )
 
@@ -61,6 +62,7 @@ func (c *usageCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	if usage := new(unix.Rusage); unix.Getrusage(unix.RUSAGE_SELF, usage) == nil {
 		count(sleeps, float64(usage.Nvcsw))
+		count(majorFaults, float64(usage.Majflt))
 	}
 	if memory, err := self.NewStatus(); err == nil {
 		out <- prometheus.MustNewConstMetric(anonymousBytes, prometheus.GaugeValue, float64(memory.RssAnon))

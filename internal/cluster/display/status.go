@@ -101,6 +101,7 @@ func StatusJSON(out io.Writer, report status.Report) error {
 		Merging            bool         `json:"merging,omitempty"`
 		UncertaintyMicros  int64        `json:"clock_uncertainty_micros,omitempty"`
 		ResidentBytes      uint64       `json:"resident_bytes,omitempty"`
+		MajorFaults        uint64       `json:"major_faults,omitempty"`
 	}
 	var nodes []nodeJSON
 	for _, node := range report.Nodes {
@@ -112,7 +113,7 @@ func StatusJSON(out io.Writer, report status.Report) error {
 			nodeIdentity: identity(node.Node), State: node.State, Problem: node.Problem, Leader: status.GetLeader(),
 			PermissionRevision: status.GetPermissions(), VersionRevision: status.GetVersions(),
 			Documents: status.GetDocuments(), Chunks: status.GetChunks(), Digest: digest, Merging: status.GetMerging(),
-			UncertaintyMicros: status.GetUncertaintyMicros(), ResidentBytes: status.GetResidentBytes(),
+			UncertaintyMicros: status.GetUncertaintyMicros(), ResidentBytes: status.GetResidentBytes(), MajorFaults: status.GetMajorFaults(),
 		})
 	}
 	spares := []nodeJSON{}

@@ -11,6 +11,8 @@ const (
 type Effort struct {
 	// Yield is called after each stretch of work. If it returns false, the search stops.
 	Yield func() bool
+	// Wait, if it is set, runs a read from the disk, and leaves the core to other searches meanwhile.
+	Wait func(read func())
 
 	spent   int
 	stopped bool

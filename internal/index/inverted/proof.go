@@ -12,7 +12,7 @@ func (s *Searcher) Enter(p *keyword.Proof) bool { return p.Enter(s.index.FormsOf
 
 // Proves applies a proof to a row that is being collected, in a search that has a Triage.
 func (s *Searcher) Proves(p *keyword.Proof, row uint32) bool {
-	s.effort.Spend(wordingEffort)
+	s.index.spendOnWording(s.effort, row)
 	return readWording(s.index, row, func(w keyword.Wording) bool {
 		return p.Proves(w, func(term keyword.Term) keyword.Posting {
 			for i := range s.terms {

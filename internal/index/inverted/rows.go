@@ -16,6 +16,30 @@ import (
 // stored returns a row's bytes, which are yet to be verified.
 func (x *Index) stored(row uint32) []byte { return x.body[x.wordingEnds[row]:x.wordingEnds[row+1]] }
 
+// IsOnDisk reports whether a read of a row would wait for the disk, since memory is short.
+func (x *Index) IsOnDisk(row uint32) bool { return x.file.IsShort() && x.file.IsAbsent(x.stored(row)) }
+
+// await returns once some stored rows are in memory. The search gives up its core until then.
+func (x *Index) await(effort *Effort, stored ...[]byte) {
+	var absent [][]byte
+	for _, row := range stored {
+		if x.file.IsAbsent(row) {
+			absent = append(absent, row)
+		}
+	}
+	if len(absent) > 0 && effort.Wait != nil {
+		effort.Wait(func() { x.file.Load(absent) })
+	}
+}
+
+// spendOnWording comes before a search reads one row's wording.
+func (x *Index) spendOnWording(effort *Effort, row uint32) {
+	effort.Spend(wordingEffort)
+	if x.file.IsShort() {
+		x.await(effort, x.stored(row))
+	}
+}
+
 // verifyRow covers where a row lies, and what was read of it.
 func (x *Index) verifyRow(row uint32, read []byte) {
 	x.verifyWordingEnds(Run{Start: row, End: row + 1})

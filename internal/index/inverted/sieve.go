@@ -305,7 +305,7 @@ func (v *Sieve) Enter(p *keyword.Proof) bool { return p.Enter(v.index.FormsOf) }
 
 // ProvesPhrase applies the proof of one of the condition's phrases to a row of the batch.
 func (v *Sieve) ProvesPhrase(p *keyword.Proof, row uint32) bool {
-	v.effort.Spend(wordingEffort)
+	v.index.spendOnWording(v.effort, row)
 	return readWording(v.index, row, func(w keyword.Wording) bool {
 		return p.Proves(w, func(term keyword.Term) keyword.Posting {
 			l := v.lists[term]
@@ -316,7 +316,7 @@ func (v *Sieve) ProvesPhrase(p *keyword.Proof, row uint32) bool {
 
 func (v *Sieve) keepByWording(c *keyword.Condition, masks []uint64, least keyword.Evidence) {
 	v.keepRows(masks, func(row uint32) bool {
-		v.effort.Spend(wordingEffort)
+		v.index.spendOnWording(v.effort, row)
 		return readWording(v.index, row, c.Evidence) >= least
 	})
 }

@@ -15,7 +15,8 @@ type Worth int
 
 // The kinds of derived data.
 const (
-	Copies Worth = iota // of files, which the page cache may hold instead
+	Texts  Worth = iota // copies of the rows of postings, of which a search reads a few dozen
+	Copies              // of the rest of files, which the page cache may hold instead
 	CellTables
 	Bounds
 )

@@ -30,19 +30,19 @@ func (m *machine) spare() int { return m.free }
 func TestWhatIsWorthLeastGoesFirst(t *testing.T) {
 	m := newMachine(-150, 100, 100, 100)
 	require.Zero(t, m.Relieve(m.spare))
-	require.Equal(t, [...]int{0, 50, 100}, m.held)
+	require.Equal(t, [...]int{0, 0, 50, 100}, m.held)
 	m.free = -170
 	require.Equal(t, 20, m.Relieve(m.spare), "what is short even so")
-	require.Equal(t, [...]int{0, 0, 0}, m.held)
+	require.Equal(t, [...]int{0, 0, 0, 0}, m.held)
 }
 
 func TestOnlyDataOfLessWorthMakesWayAndNeverInVain(t *testing.T) {
 	m := newMachine(Margin+10, 100, 100, 100)
 	require.False(t, m.MakeRoom(m.spare, CellTables, 111))
 	require.False(t, m.MakeRoom(m.spare, Copies, 11))
-	require.Equal(t, [...]int{100, 100, 100}, m.held)
+	require.Equal(t, [...]int{0, 100, 100, 100}, m.held)
 	require.True(t, m.MakeRoom(m.spare, Bounds, 130))
-	require.Equal(t, [...]int{0, 80, 100}, m.held)
+	require.Equal(t, [...]int{0, 0, 80, 100}, m.held)
 }
 
 func TestThereIsPressureOnlyOnceAllDerivedDataHasGone(t *testing.T) {

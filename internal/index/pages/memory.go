@@ -23,6 +23,9 @@ var MachineMemory = sync.OnceValue(func() uint64 {
 // at Spare. That is a twelfth, but more of a small machine's, since a heap grows as fast there.
 func reserve(limit int) int { return max(limit/12, min(limit/6, 640<<20)) }
 
+// Cacheable returns how many bytes of files the page cache can be trusted with, once nothing is spare.
+func Cacheable() int { return reserve(int(MachineMemory())) / 2 }
+
 // Spare returns how many more bytes the process may take for good, or how many it should give back if that is below zero.
 // It goes by the host and by the process's control group, either of which other nodes may share. It is 0 if it can't tell.
 func Spare() int {

@@ -46,7 +46,7 @@ func worthOfTables(vectors *nearest.Segment, now time.Time) pages.Worth {
 	if vectors.IsInDemand(now) {
 		return pages.CellTables
 	}
-	return pages.Copies
+	return pages.Texts
 }
 
 // dropIdleTables is for searches by words. If they have run out of memory, they get that of the tables that are not in demand.

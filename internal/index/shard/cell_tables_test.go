@@ -75,7 +75,7 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 	// The tables are drawn afresh in each run. Recall is 0.987, and that of so many searches deviates by 0.002.
 	require.Greater(t, recall(s, c.requests(larkmoor.Auditor, 300, 10)), 0.95)
 
-	require.Equal(t, pages.Copies, worthOfTables(vectors, began))
+	require.Equal(t, pages.Texts, worthOfTables(vectors, began))
 	for range 30 {
 		for _, req := range reqs {
 			s.Search(req)

@@ -51,7 +51,7 @@ func (s *Shard) List(req *wire.ShardSearchRequest, turn Turn, read ReadValues) *
 
 func (q *searcher) list(scorer *keyword.Scorer, read ReadValues) *wire.Listing {
 	out, l := &wire.Listing{}, &lister{wordSearch: wordSearch{scorer: scorer, proofs: phraseProofs{}}}
-	l.searcher, l.postings, l.effort = q, q.wordSearcher(), &inverted.Effort{Yield: l.wantsMore}
+	l.searcher, l.postings, l.effort = q, q.wordSearcher(), &inverted.Effort{Yield: l.wantsMore, Wait: q.waitForDisk}
 	if scorer != nil && l.givesUp() {
 		return out
 	}

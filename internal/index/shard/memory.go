@@ -13,7 +13,8 @@ const reliefInterval = 250 * time.Millisecond
 
 // registerDerived lists all that the shard gives up when memory is short.
 func (s *Shard) registerDerived() {
-	s.derived.Register(pages.Holder{Worth: pages.Copies, Held: s.copiedBytes, GiveBack: s.giveBackCopies})
+	s.derived.Register(pages.Holder{Worth: pages.Texts, Held: s.copiedTextBytes, GiveBack: s.giveBackTexts})
+	s.derived.Register(pages.Holder{Worth: pages.Copies, Held: s.copiedMainBytes, GiveBack: s.giveBackCopies})
 	s.derived.Register(pages.Holder{Worth: pages.CellTables, Held: s.cellTablesBytes, GiveBack: s.dropCellTables})
 	s.derived.Register(pages.Holder{Worth: pages.Bounds, Held: s.boundsBytes, GiveBack: s.dropBounds})
 }

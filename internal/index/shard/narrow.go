@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"larkmoor.example/picket/internal/index/pace"
 	"larkmoor.example/picket/internal/index/sets"
 )
@@ -11,6 +13,23 @@ import (
 //
 //  1. It drops the documents that the index knows to be hidden, 64 at a time.
 //  2. It asks the whole rule about each document that is left, which covers every other cause.
+//
+// A search by words prunes by its best scores so far, so among hidden rows it prunes nothing. It starts again as a whole, with both steps.
+
+// Asking the rule about documentsPerRefusal documents costs about what a search by words has spent on a row that it then refuses.
+const documentsPerRefusal = 32
+
+// allowedRefusals returns how many a search may meet before it starts again with narrow plans.
+func (q *searcher) allowedRefusals() int {
+	if r := q.req; q.isNarrow || r.Keywords == nil && r.Listing == nil && len(r.SampleTerms) == 0 {
+		return math.MaxInt
+	}
+	documents := 0
+	for i := range q.view.parts {
+		documents += int(q.view.parts[i].Size())
+	}
+	return documentsPerRefusal*q.shard.tuning.refusals + documents/documentsPerRefusal
+}
 
 // rowsPerRefusal is about how many rows step 1 gets through in the time of a refusal.
 const rowsPerRefusal = 8192

@@ -41,6 +41,9 @@ func (f *framer) next(chunk uint32) []byte {
 
 // A PassageReader reads passages from shards' memory. Its zero value is ready, and one goroutine uses it at a time.
 type PassageReader struct {
+	// SparesDisk has it pass over a row that memory is too short for, where it would otherwise wait by a page fault.
+	SparesDisk bool
+
 	texts        spelling.Reader
 	frame, first []byte
 }
@@ -79,7 +82,7 @@ func (r *PassageReader) keptRow(seg *segment, row uint32) (p content.Passage, ok
 func (r *PassageReader) appendRow(dst []byte, seg *segment, slot, row uint32, withLabel bool, most int) []byte {
 	x := seg.words().acquire()
 	defer x.Release()
-	if !x.HasText() || seg.words().damaged.Load() || x.RowSize(row) > most {
+	if !x.HasText() || seg.words().damaged.Load() || x.RowSize(row) > most || r.SparesDisk && x.IsOnDisk(row) {
 		return dst
 	}
 	r.frame = x.AppendFrame(r.frame[:0], row)
@@ -87,7 +90,11 @@ func (r *PassageReader) appendRow(dst []byte, seg *segment, slot, row uint32, wi
 	if !withLabel {
 		frame.Label = nil
 	} else if ok && frame.Label == nil {
-		r.first = x.AppendFrame(r.first[:0], seg.RowsOf(slot).Start+uint32(valueIn(seg.Catalog, slot, leadingField).Lo))
+		labelled := seg.RowsOf(slot).Start + uint32(valueIn(seg.Catalog, slot, leadingField).Lo)
+		if r.SparesDisk && x.IsOnDisk(labelled) {
+			return dst
+		}
+		r.first = x.AppendFrame(r.first[:0], labelled)
 		first, _ := content.ParseFrame(r.first)
 		frame.Label, ok = first.Label, first.Label != nil
 	}

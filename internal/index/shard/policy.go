@@ -52,6 +52,8 @@ type tuning struct {
 	// inflow, so the ratio is rewriteRate over the inflow, within two bounds.
 	rewriteRate           float64 // rows a second
 	loadRatio, quietRatio float64
+	// warmBytes is the size from which postings are readied before they are searched (warm.go).
+	warmBytes int
 }
 
 var defaultTuning = tuning{
@@ -60,6 +62,7 @@ var defaultTuning = tuning{
 	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce, engineFor: vector.EngineFor,
 	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, signsPerNanosecond: 8, shareRows: 1 << 20, stripedRows: 1 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(), rankingAllowance: 8,
+	warmBytes: 32 << 20,
 }
 
 // unlimited is the limit that no merge reaches.

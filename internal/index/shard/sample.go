@@ -27,7 +27,7 @@ func (s *Shard) Sample(req *wire.ShardSearchRequest, turn Turn) *wire.Samples {
 	lowest := make([][]drawn, len(req.SampleTerms))
 	s.searchSteadily(req, turn, func(q *searcher) {
 		clear(lowest)
-		for i := range q.view.parts {
+		for i := 0; i < len(q.view.parts) && !q.abandoned; i++ {
 			q.part = &q.view.parts[i]
 			q.drawFromPart(lowest)
 		}
@@ -77,6 +77,9 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 			q.drawn = q.wordSearcher().AppendTier(q.drawn[:0], x, keyword.Term(term), tier, slice, among)
 			q.dropDrawnByWithheld(x, keyword.Term(term))
 			list = q.addDrawn(list, x)
+			if q.abandoned {
+				return
+			}
 			if len(list) == limit && inverted.TierOf(list[limit-1].lot) >= tier {
 				break
 			}
@@ -106,7 +109,7 @@ func (q *searcher) addInOrder(list []drawn, x *inverted.Index, rows []inverted.D
 	tooHigh := func(d inverted.Drawn) bool { return len(list) == limit && d.LeastLot() >= list[limit-1].lot }
 	slices.Sort(rows)
 	for some := range slices.Chunk(rows, atOnce) {
-		if tooHigh(some[0]) {
+		if tooHigh(some[0]) || q.watched.refusalsLeft < 0 && !q.goOn() {
 			return list, true
 		}
 		// Each step is taken for all of these rows, so that their cache misses overlap.

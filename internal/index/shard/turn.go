@@ -19,6 +19,11 @@ func (onlyTurn) Yield() bool                     { return true }
 func (onlyTurn) Wait(read func())                { read() }
 func (onlyTurn) Borrow(func() bool, func()) bool { return false }
 
+func (q *searcher) waitForDisk(read func()) {
+	q.shard.diskWaits.Add(1)
+	q.turn.Wait(read)
+}
+
 // Wait and Borrow pass the search's turn on to the engine.
 func (q *searcher) Wait(read func())                          { q.turn.Wait(read) }
 func (q *searcher) Borrow(step func() bool, done func()) bool { return q.turn.Borrow(step, done) }

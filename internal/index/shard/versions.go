@@ -170,7 +170,7 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, u
 	}
 	seg := newSegment(catalog.Finish(), built)
 	seg.setSections(sections.finish())
-	s.inflow.add(seg.Rows())
+	s.noteInflow(seg.Rows())
 	s.adopt(seg)
 	for i, a := range added {
 		s.assign(a.key, updates[a.input], seg, uint32(i))

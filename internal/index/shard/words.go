@@ -38,7 +38,7 @@ type words struct {
 	lacking atomic.Bool
 	// damaged says that the scrub has found the index damaged, and nobody has dropped it yet.
 	damaged atomic.Bool
-	// preparing says that openWords has yet to make the index quick to search.
+	// preparing says that openWords has yet to make the index quick to search, and that gateways can't be told so yet.
 	preparing atomic.Bool
 
 	// These belong to whoever has made the segment busy.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func (w *twin) boundsSize() (size int) {
@@ -77,8 +79,11 @@ func TestCopiesAndThenBoundsGoWhenMemoryIsShort(t *testing.T) {
 	require.Zero(t, w.boundsSize())
 }
 
+// Gateways of the last protocol don't know what a cold replica is.
 func TestAShardThatWasSearchedByWordsHasBoundsBeforeItIsAgain(t *testing.T) {
-	w := newTwin(t, 1, small)
+	upgrading := small
+	upgrading.inForce = func(protocol uint32) bool { return protocol < wire.MendsProtocol }
+	w := newTwin(t, 1, upgrading)
 	w.fill("d", 50, in("f"))
 	w.awaitMerges()
 	require.True(t, w.shard.WithWords(func() {}))

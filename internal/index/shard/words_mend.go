@@ -9,6 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A segment may lack its postings: their file is yet to be checked after a start, or was damaged or of another format,
@@ -37,10 +38,10 @@ func (s *Shard) hasWords() bool {
 // openWords gives the loaded segments, which are busy, their saved postings. That takes a pass over the files, which
 // also brings them into the page cache, so it runs while the node loads its rules and versions.
 //
-// If searches by words are expected, they stay with the other replicas until the postings have been copied and have their
-// bounds. A busy cluster's share of them would swamp a node that lacks those.
+// A gateway of protocol 8 doesn't know that a replica is warming (warm.go), and a busy cluster's share of searches would swamp it.
+// So if searches by words are expected, they are then refused until the postings have been copied and have their bounds.
 func (s *Shard) openWords(segments []*segment) {
-	expected := s.takeWordsMarker()
+	expected := s.takeWordsMarker() && !s.tuning.inForce(wire.MendsProtocol)
 	for _, seg := range segments {
 		seg.words().preparing.Store(expected)
 		began := time.Now()

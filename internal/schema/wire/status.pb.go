@@ -136,6 +136,8 @@ type NodeStatus struct {
 	ResidentBytes uint64 `protobuf:"varint,15,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	// The part of resident_bytes that no file backs.
 	AnonymousBytes uint64 `protobuf:"varint,16,opt,name=anonymous_bytes,json=anonymousBytes,proto3" json:"anonymous_bytes,omitempty"`
+	// How often the process has waited for a page from the disk.
+	MajorFaults uint64 `protobuf:"varint,171,opt,name=major_faults,json=majorFaults,proto3" json:"major_faults,omitempty"`
 	// What needs the operator although the node may be ready. Faults make picket status fail.
 	Faults   []string `protobuf:"bytes,40,rep,name=faults,proto3" json:"faults,omitempty"`
 	Warnings []string `protobuf:"bytes,41,rep,name=warnings,proto3" json:"warnings,omitempty"`
@@ -264,6 +266,13 @@ func (x *NodeStatus) GetResidentBytes() uint64 {
 func (x *NodeStatus) GetAnonymousBytes() uint64 {
 	if x != nil {
 		return x.AnonymousBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMajorFaults() uint64 {
+	if x != nil {
+		return x.MajorFaults
 	}
 	return 0
 }
@@ -646,7 +655,8 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\tRetention\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x0fhistory_keep_ms\x18\x02 \x01(\x04R\rhistoryKeepMs\x12,\n" +
-	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\xe2\t\n" +
+	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\x86\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -655,7 +665,8 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x01(\x04R\bversions\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12%\n" +
 	"\x0eresident_bytes\x18\x0f \x01(\x04R\rresidentBytes\x12'\n" +
-	"\x0fanonymous_bytes\x18\x10 \x01(\x04R\x0eanonymousBytes\x12\x16\n" +
+	"\x0fanonymous_bytes\x18\x10 \x01(\x04R\x0eanonymousBytes\x12\"\n" +
+	"\fmajor_faults\x18\xab\x01 \x01(\x04R\vmajorFaults\x12\x16\n" +
 	"\x06faults\x18( \x03(\tR\x06faults\x12\x1a\n" +
 	"\bwarnings\x18) \x03(\tR\bwarnings\x12\x16\n" +
 	"\x06config\x18* \x01(\x06R\x06config\x124\n" +

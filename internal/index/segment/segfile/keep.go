@@ -32,6 +32,34 @@ func (f *File) Keep(hasRoom, rest func() bool) error {
 	return f.KeepOnly([][]byte{f.mapped}, hasRoom, rest)
 }
 
+// KeepMain is Keep for all but the lesser parts.
+func (f *File) KeepMain(hasRoom, rest func() bool) error {
+	return f.KeepOnly([][]byte{f.mapped[:f.lesserStart*partBytes], f.mapped[f.lesserEnd*partBytes:]}, hasRoom, rest)
+}
+
+// SetLesser names a stretch that is read less than the others, for its size. The parts that lie wholly in it are copied
+// last, and given back first. It must precede any Keep.
+func (f *File) SetLesser(b []byte) {
+	if len(b) >= 2*partBytes {
+		at := f.offsetOf(b)
+		f.lesserStart, f.lesserEnd = (at+partBytes-1)/partBytes, (at+len(b))/partBytes
+	}
+}
+
+// A Share is some of a file's parts.
+type Share int
+
+// The shares.
+const (
+	Whole Share = iota
+	Main
+	Lesser
+)
+
+func (f *File) isIn(share Share, part int) bool {
+	return share == Whole || (share == Lesser) == (f.lesserStart <= part && part < f.lesserEnd)
+}
+
 // partsOf lists, in order, the parts that have any of some stretches of the file's arrays.
 func (f *File) partsOf(stretches [][]byte) (parts []int) {
 	for _, b := range stretches {
@@ -49,7 +77,11 @@ func (f *File) KeepOnly(stretches [][]byte, hasRoom, rest func() bool) error {
 		if i < f.firstKept || f.states[i].Load() != partMapped {
 			continue
 		}
-		if !canCopy || f.Damage() != nil || !hasRoom() {
+		if !canCopy || f.Damage() != nil {
+			return nil
+		}
+		if !hasRoom() {
+			f.isShort.Store(true)
 			return nil
 		}
 		if err := Guard(func() error { return f.copyPart(i) }); err != nil || !rest() {
@@ -118,11 +150,15 @@ func (f *File) mapPart(i int) {
 }
 
 // GiveBack frees at least so many bytes of what Keep has copied, or else all, from the file's start on. It returns how many.
-func (f *File) GiveBack(bytes int) (freed int) {
+func (f *File) GiveBack(bytes int) (freed int) { return f.GiveBackOf(Whole, bytes) }
+
+// GiveBackOf is GiveBack for a share.
+func (f *File) GiveBackOf(share Share, bytes int) (freed int) {
 	f.patching.Lock()
 	defer f.patching.Unlock()
 	for i := 0; i < len(f.states) && freed < bytes; i++ {
-		if f.states[i].Load() == partCopied {
+		if f.states[i].Load() == partCopied && f.isIn(share, i) {
+			f.isShort.Store(true)
 			f.mapPart(i)
 			freed += len(f.part(i))
 		}
@@ -131,9 +167,12 @@ func (f *File) GiveBack(bytes int) (freed int) {
 }
 
 // Copied returns how many of the file's bytes are in private memory.
-func (f *File) Copied() (bytes int) {
+func (f *File) Copied() (bytes int) { return f.CopiedOf(Whole) }
+
+// CopiedOf is Copied for a share.
+func (f *File) CopiedOf(share Share) (bytes int) {
 	for i := range f.states {
-		if f.states[i].Load() == partCopied {
+		if f.states[i].Load() == partCopied && f.isIn(share, i) {
 			bytes += len(f.part(i))
 		}
 	}

@@ -2,6 +2,7 @@ package segfile
 
 import (
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,15 @@ const canCopy = true
 // load reads part of a mapping from the disk. In a system call, unlike a fault, that doesn't keep other goroutines
 // from the processor.
 func load(mapped []byte) { _ = unix.Madvise(mapped, unix.MADV_POPULATE_READ) } // only advice
+
+// isResident reports whether some whole pages of a mapping are in memory. It looks at the first few, and says yes if it can't tell.
+func isResident(pages []byte) bool {
+	var states [16]byte
+	pages = pages[:min(len(pages), len(states)*memoryPage)]
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)), uintptr(unsafe.Pointer(&states[0])))
+	isOut := func(state byte) bool { return state&1 == 0 }
+	return errno != 0 || !slices.ContainsFunc(states[:(len(pages)+memoryPage-1)/memoryPage], isOut)
+}
 
 func uncache(file *os.File, offset, size int64) {
 	_ = unix.Fadvise(int(file.Fd()), offset, size, unix.FADV_DONTNEED) // only advice

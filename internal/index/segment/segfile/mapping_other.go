@@ -11,6 +11,7 @@ import (
 const canCopy = false
 
 func load([]byte)                    {}
+func isResident([]byte) bool         { return true }
 func uncache(*os.File, int64, int64) {}
 
 type private struct{ bytes []byte }

@@ -26,6 +26,9 @@ type File struct {
 	blockSums []uint32
 	// states says of each part of the mapping whether a private copy has replaced it.
 	states []atomic.Uint32
+	// The parts from lesserStart up to lesserEnd are as SetLesser has them.
+	lesserStart, lesserEnd int
+	isShort                atomic.Bool
 	// patching is held from a write to the file until blockSums and any copy agree with it.
 	patching sync.Mutex
 	damage   atomic.Pointer[error]
