@@ -218,7 +218,11 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 		moved: len(v.PresentIds) > 0,
 	})
 	r := &s.retractions[s.documents.number(s.documents.hash(name))]
-	r.Relabellings.noteVersion(name, &v, binary.LittleEndian.Uint64(d.content[:]) != v.Content, s.applying)
+	earlier := binary.LittleEndian.Uint64(d.content[:])
+	r.Relabellings.noteVersion(name, &v, earlier != v.Content, s.applying)
+	if earlier != 0 && earlier != v.Content && v.TextSince == 0 {
+		r.resaves.note(keys.HashBytes(name))
+	}
 	binary.LittleEndian.PutUint64(d.content[:], v.Content)
 	r.note(name, v.RetractedChunks, title, keys.LabelUnchecked(string(name), &v), v.PresentIds)
 	return nil

@@ -103,6 +103,7 @@ type retractions struct {
 	Unmarked map[string]bool
 	// Relabellings is none either.
 	Relabellings relabellings
+	resaves      resaves
 	// shared says that a checkpoint has the same maps, so they must be copied before they change.
 	shared bool
 }

@@ -42,15 +42,17 @@ func requireNoPointers(t *testing.T, of reflect.Type) {
 	}
 }
 
-func requireExported(t *testing.T, of reflect.Type, except string) {
+func requireExported(t *testing.T, of reflect.Type, except ...string) {
 	switch of.Kind() {
 	case reflect.Struct:
 		for field := range of.Fields() {
-			require.True(t, field.IsExported() || field.Name == except, "gob would leave out %v.%s", of, field.Name)
-			requireExported(t, field.Type, "")
+			require.True(t, field.IsExported() || slices.Contains(except, field.Name), "gob would leave out %v.%s", of, field.Name)
+			if !slices.Contains(except, field.Name) {
+				requireExported(t, field.Type)
+			}
 		}
 	case reflect.Map, reflect.Slice, reflect.Array, reflect.Pointer:
-		requireExported(t, of.Elem(), "")
+		requireExported(t, of.Elem())
 	default:
 	}
 }
@@ -80,8 +82,8 @@ func TestEveryFieldIsSavedOrDerived(t *testing.T) {
 	expect(fieldsOf[entry[rule]](), "row name", "")
 	expect(fieldsOf[sets](), "arena wide", "garbage")
 	expect(fieldsOf[access.Subjects](), "Members", "Positions")
-	expect(fieldsOf[retractions](), "Chunks Titles PresentIDs ValuesChanged Unmarked Relabellings", "shared")
-	requireExported(t, reflect.TypeFor[retractions](), "shared")
+	expect(fieldsOf[retractions](), "Chunks Titles PresentIDs ValuesChanged Unmarked Relabellings", "shared resaves")
+	requireExported(t, reflect.TypeFor[retractions](), "shared", "resaves")
 	require.EqualValues(t, 32, unsafe.Sizeof(entry[document]{}), "docs/reference/sizing.md counts on this")
 }
 

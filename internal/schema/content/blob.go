@@ -27,6 +27,8 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/zeebo/xxh3"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
@@ -286,4 +288,10 @@ func (b Blob) chunk(i int) (vector, body, seal []byte) {
 func checksumHolds(seed uint32, b []byte) bool {
 	body := len(b) - crcSize
 	return crc32.Update(seed, castagnoli, b[:body]) == le.Uint32(b[body:])
+}
+
+// ChunkHash is the same for chunks of any content that have the same text and stored vector.
+func (b Blob) ChunkHash(i int) uint64 {
+	vector, _, _ := b.chunk(i)
+	return xxh3.HashStringSeed(b.Text(i), xxh3.Hash(vector))
 }

@@ -221,6 +221,7 @@ func (s *search) mergeLate(ctx context.Context, v *verdict) (plan.Faults, error)
 		unshown, ok = s.readLate(ctx, s.tally.Search, &v.count.unshown, func(*gate.Passage) bool { return true })
 		late = append(late, unshown...)
 	}
+	late = append(late, s.readResaved(ctx, v)...)
 	if ok && len(late) == 0 {
 		return 0, nil
 	}

@@ -29,6 +29,8 @@ type overlay struct {
 	began uint64
 	// overtaken has the documents that shards proposed or listed, and that a patch may have kept out of the answer.
 	overtaken map[string]bool
+	// resaved has the content that shards proposed of documents that are saved again and again (resaved.go).
+	resaved map[string]uint64
 }
 
 // A difference is what some shards' answers lack of one snapshot.
@@ -96,6 +98,7 @@ func (s *search) differenceOf(v *verdict, found *fanout.Search) difference {
 // overlayResults ends a recheck. It sets aside for mergeLate the patched documents, but for those that were judged by their latest content.
 func (s *search) overlayResults(v *verdict, judged []*fanout.Candidate) {
 	v.patched = &verdict{snapshot: v.snapshot}
+	s.admitResaved(v)
 	if s.isFullByVectors(v) {
 		return
 	}

@@ -110,6 +110,7 @@ func (s *rankedSearch) mayDrop(snap *gate.Snapshot) bool {
 // drop tells a candidate's shard as much as the snapshot knows of why it failed.
 func (s *rankedSearch) drop(snap *gate.Snapshot, c *fanout.Candidate) {
 	s.noteIfPatched(snap, c.Key)
+	s.noteIfResaved(snap, c.Key)
 	if !s.mayDrop(snap) {
 		return
 	}

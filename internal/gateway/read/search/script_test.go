@@ -102,6 +102,8 @@ type script struct {
 	keepsLabels bool
 	// fetchesPatches has the shards drop a patched document until they catch up.
 	fetchesPatches bool
+	// replaysSaves has the mirror know of earlier versions, as one that has followed the store does.
+	replaysSaves bool
 }
 
 // setDownShard takes the lock, since probes of the shards go on between searches.
@@ -278,6 +280,11 @@ func (s *script) newMirror(revision uint64) *mirror.Mirror {
 		parent("folder:b", "top"),
 	}
 	var versions []*wire.Op
+	for at := uint64(1); at < revision && s.replaysSaves; at++ {
+		for doc, f := range s.states[at] {
+			versions = append(versions, &wire.Op{Key: keys.VersionKey(doc), Value: encode(&wire.Version{Content: f.blob.Key().ID})})
+		}
+	}
 	for doc, f := range s.states[revision] {
 		v := &wire.Version{
 			Number:          1,
@@ -409,7 +416,7 @@ func (n fakeShard) has(doc string) bool {
 func (n fakeShard) fileOf(doc string, id uint64) file {
 	f := n.states[n.indexed][doc]
 	for _, later := range n.states[n.indexed:] { // content is staged before it is indexed
-		if staged := later[doc]; staged.patched > n.indexed && staged.blob.Key().ID == id {
+		if staged := later[doc]; (staged.patched > n.indexed || n.replaysSaves) && staged.blob.Key().ID == id {
 			f = staged
 		}
 	}
