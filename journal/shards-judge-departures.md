@@ -19,7 +19,7 @@ Asking about each row is exact, and free for a user who meets no departure. It i
 
 - The widest folders, as for [limits](limits-on-grants.md), are the wrong ones: the folder with 2M chunks had no subfolder.
 - Stopping after many refusals to plan again needs a way to stop in every kind of search, and samples have none.
-- **So a search judges at evenly spaced rows:** 64 for folders, and 8 in each segment's plan for documents. If those show 8 hidden rows for each departure that there is, it judges them all, and plans without them.
+- **So a search judges at evenly spaced rows:** 64 for folders, and 8 in each segment's plan for documents. If those show that it would refuse two rows for each departure that there is, it judges them all, and plans without them.
 
 A shard that lacks a record hides nothing by that departure. The gateway hides all, so the recheck stays the strict side.
 

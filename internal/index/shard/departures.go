@@ -15,14 +15,16 @@ import (
 
 const (
 	probes = 64
-	// rowsPerVerdict is how many rows a plan must lose for each departure that it judges.
-	rowsPerVerdict = 8
+	// rowsPerVerdict is how many refusals a plan must spare for each departure that it judges.
+	rowsPerVerdict = 2
 )
 
 // userDepartures is the part of userAccess that is about departures.
 type userDepartures struct {
 	judge        access.Judge
 	isJudgeReady bool
+	// asked is the share of its plan's rows that the search may ask the rule about.
+	asked float64
 	// grantsAt has the folders of userAccess.grants, if the tree has departures.
 	grantsAt sets.HashSet
 	// lastCut is to isCutOff as userAccess.lastLimited is to isLimitedAway.
@@ -34,6 +36,16 @@ func (q *searcher) readyJudge() {
 	if q.isJudgeReady = q.shard.hasDepartures.Load(); q.isJudgeReady {
 		q.judge.Reset(q.shard.frozen, q.req.Principals, q.req.Time)
 	}
+}
+
+// expectPostings comes before the plan of a search that asks only about the rows of some of the current part's postings.
+func (q *searcher) expectPostings(postings int) {
+	q.asked = min(1, float64(postings)/float64(q.part.Rows()))
+}
+
+// isWorthJudging reports whether leaving some rows out of a plan pays for judging so many departures.
+func (q *searcher) isWorthJudging(departures, rows int) bool {
+	return q.asked*float64(rows) > float64(rowsPerVerdict*departures)
 }
 
 func (q *searcher) isKeptOutBy(departures []uint64) bool {
@@ -86,7 +98,7 @@ func (q *searcher) cutGrants() {
 			cut, scatteredRows = append(cut, probed.folder), scatteredRows+probed.likeRows
 		}
 	}
-	if scatteredRows > rowsPerVerdict*len(t.Departed) {
+	if q.isWorthJudging(len(t.Departed), scatteredRows) {
 		cut = cut[:0]
 		for _, folder := range t.Departed {
 			if isCut(folder) {
@@ -152,7 +164,7 @@ func (q *searcher) dropDeparted(runs []sets.Run) []sets.Run {
 		}
 		row -= int(r.End - r.Start)
 	}
-	if hiddenRows <= rowsPerVerdict*p.hidden.departures.Len()+int(p.Size())/64 {
+	if !q.isWorthJudging(p.hidden.departures.Len(), hiddenRows-int(p.Size())/64) {
 		return runs
 	}
 	q.dropMarked(runs, q.markDeparted)

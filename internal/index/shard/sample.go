@@ -48,18 +48,23 @@ func (s *Shard) Sample(req *wire.ShardSearchRequest, turn Turn) *wire.Samples {
 
 // drawFromPart brings each term's list up to date with the current part.
 func (q *searcher) drawFromPart(lowest [][]drawn) {
+	x := q.part.segment.words().acquire()
+	defer x.Release()
+	counts, postings := x.Counts(q.req.SampleTerms), 0
+	for _, count := range counts {
+		postings += count
+	}
+	q.expectPostings(postings)
 	runs := q.plan()
 	if len(runs) == 0 || q.req.Limit == 0 {
 		return
 	}
-	x := q.part.segment.words().acquire()
-	defer x.Release()
 	limit, slice := int(q.req.Limit), keyword.Slice(q.req.SampleSlice)
 	runs, planned := x.AppendSlice(q.ofSlice[:0], slice, runs)
 	if q.ofSlice = runs; len(runs) == 0 {
 		return
 	}
-	for i, count := range x.Counts(q.req.SampleTerms) {
+	for i, count := range counts {
 		term, among := q.req.SampleTerms[i], runs
 		if count == 0 { // as with nearly all of a typo's neighbours
 			continue
