@@ -141,3 +141,26 @@ func TestAMoveThatWasRefusedGetsTheSameAnswerAgain(t *testing.T) {
 	require.Equal(t, first.Error(), errorOf(s.PutDocuments(s.ctx(), req)).Error())
 	require.NotNil(t, s.get("ana", "old"))
 }
+
+func TestALateBatchKeepsItsExpiryAndUndoesNoEmptying(t *testing.T) {
+	c, s := start(t, oneOfEach)
+	s.permit("doc:expired viewer user:ana", "doc:emptied viewer user:ana")
+	load := func(command string, daysAgo int, line string) {
+		path, at := inputFile(t, fmt.Sprint("day", daysAgo, ".jsonl"), line+"\n"), time.Now().AddDate(0, 0, -daysAgo)
+		require.NoError(t, os.Chtimes(path, at, at))
+		_, _ = rig.Run(t, command, "--dir", c.Dir, "--source", "claims", path) // a late one may exit with 1
+	}
+	load("sync", 8, `{"id": "other", "text": "hail"}`)
+	load("import", 9, `{"id": "expired", "text": "a quote", "expires_at": "2020-01-01"}`)
+	load("import", 7, `{"id": "expired", "text": "a new quote"}`)
+	assert.Nil(t, s.get("ana", "expired"))
+	load("import", 6, `{"id": "expired", "text": "a new quote", "expires_at": "2200-01-01"}`)
+	assert.NotNil(t, s.get("ana", "expired"))
+
+	load("import", 5, `{"id": "emptied", "text": "a flood", "source_version": 1}`)
+	load("import", 3, `{"id": "emptied", "text": ""}`)
+	load("import", 4, `{"id": "emptied", "text": "a diagnosis", "source_version": 2}`)
+	assert.Nil(t, s.get("ana", "emptied"))
+	load("import", 2, `{"id": "emptied", "text": "a plumber", "source_version": 3}`)
+	assert.NotNil(t, s.get("ana", "emptied"))
+}

@@ -49,7 +49,7 @@ func (g *Gate) Order(v *wire.Version, sourceVersion *uint64) Order {
 	own := g.wordIn(v)
 	isLacked := own.GetState() == wire.FeedWord_STATE_LACKS
 	switch {
-	case !isLacked && outranks(sourceVersion, v):
+	case !isLacked && !own.GetUnnumbered() && outranks(sourceVersion, v):
 		return Latest
 	case g.Undated: // it says only that it is older than some other load
 		return MaybeEarlier

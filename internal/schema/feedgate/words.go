@@ -51,14 +51,20 @@ func (g *Gate) WordsAfterRow(v *wire.Version, row *wire.FeedRow, outcome Outcome
 		state = wire.FeedWord_STATE_EMPTIED
 	}
 	isDated := g.ExportAt != 0 && (!own.GetTentative() || g.RepeatsAt != 0) || g.At <= own.GetAt() && !own.GetTentative()
-	if own.GetState() == state && isDated && outcome != Withdrawn {
+	isUnnumbered := state == wire.FeedWord_STATE_EMPTIED && row.SourceVersion == nil
+	if own.GetState() == state && own.GetUnnumbered() == isUnnumbered && isDated && outcome != Withdrawn {
 		return nil
 	}
 	words, own := g.with(v, state)
-	if outcome == Withdrawn {
+	if own.Unnumbered = isUnnumbered; outcome == Withdrawn {
 		return overwrite(words, own, true)
 	}
 	return words
+}
+
+// WordsOfUnheard returns the words of an id that has had no record, and that the source's latest export lacks.
+func (g *Gate) WordsOfUnheard() []*wire.FeedWord {
+	return []*wire.FeedWord{{Source: g.Source, State: wire.FeedWord_STATE_LACKS, At: g.ExportedAt}}
 }
 
 // WordsAfterUndatedDrop returns the words after a feed's withdrawal that names neither source nor date. It comes after them all.

@@ -849,7 +849,9 @@ type FeedWord struct {
 	// Somebody else has since replaced or withdrawn the version.
 	Overwritten bool `protobuf:"varint,7,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	// An importer has loaded the id since the source last lacked it, and so it is on the source's roster.
-	Enrolled      bool `protobuf:"varint,8,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
+	Enrolled bool `protobuf:"varint,8,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
+	// The line that emptied it had no source_version, so only its date tells what came before it.
+	Unnumbered    bool `protobuf:"varint,9,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +938,13 @@ func (x *FeedWord) GetOverwritten() bool {
 func (x *FeedWord) GetEnrolled() bool {
 	if x != nil {
 		return x.Enrolled
+	}
+	return false
+}
+
+func (x *FeedWord) GetUnnumbered() bool {
+	if x != nil {
+		return x.Unnumbered
 	}
 	return false
 }
@@ -4917,7 +4926,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_versionJ\x04\b\x1f\x10 \"\xbf\x02\n" +
+	"\x0f_source_versionJ\x04\b\x1f\x10 \"\xdf\x02\n" +
 	"\bFeedWord\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.picket.wire.FeedWord.StateR\x05state\x12\x0e\n" +
@@ -4926,7 +4935,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\ttentative\x18\x05 \x01(\bR\ttentative\x12\x18\n" +
 	"\abatches\x18\x06 \x03(\x06R\abatches\x12 \n" +
 	"\voverwritten\x18\a \x01(\bR\voverwritten\x12\x1a\n" +
-	"\benrolled\x18\b \x01(\bR\benrolled\"N\n" +
+	"\benrolled\x18\b \x01(\bR\benrolled\x12\x1e\n" +
+	"\n" +
+	"unnumbered\x18\t \x01(\bR\n" +
+	"unnumbered\"N\n" +
 	"\x05State\x12\r\n" +
 	"\tSTATE_HAS\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REPLACED\x10\x01\x12\x11\n" +

@@ -632,6 +632,16 @@ func (m *FeedWord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unnumbered {
+		i--
+		if m.Unnumbered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Enrolled {
 		i--
 		if m.Enrolled {
@@ -4794,6 +4804,9 @@ func (m *FeedWord) SizeVT() (n int) {
 	if m.Enrolled {
 		n += 2
 	}
+	if m.Unnumbered {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8177,6 +8190,26 @@ func (m *FeedWord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Enrolled = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unnumbered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unnumbered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

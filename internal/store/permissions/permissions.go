@@ -268,8 +268,15 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		return false
 	}
 	deferred, allowed := false, true
-	if !placesWallsOnly || w.tree.check(before.fact.Name(), w.tree.folder(target)) == nil {
+	var unlinkable error
+	if placesWallsOnly {
+		unlinkable = w.tree.check(before.fact.Name(), w.tree.folder(target))
+	}
+	if unlinkable == nil {
 		deferred, allowed = after.decideAmongRelays(e)
+	} else if refusal.ReasonOf(unlinkable) != refusal.Conflict && w.tx.Protocol() >= wire.MendsProtocol { // only a cycle makes do with a copy
+		w.fail(unlinkable)
+		return false
 	}
 	if !allowed || !w.links.repeating && !after.overrule(e) {
 		w.fail(errNoRight(before.describe()))

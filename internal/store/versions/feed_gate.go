@@ -103,6 +103,19 @@ func (w *writer) wordsAfter(p *wire.VersionCommand_Put, latest *wire.Version) []
 	return w.gate.WordsAfterPut(latest, !latest.Withdrawn && bytes.Equal(latest.Digest, p.Version.Digest))
 }
 
+// keepLateExpiry is for a line that is too late to make an id's first version. Had it come in time, later lines that name no
+// expiry would have kept its date.
+func (w *writer) keepLateExpiry(p *wire.VersionCommand_Put, latest *wire.Version) {
+	if latest.Number > 0 || p.NamedExpiry == nil || w.gate.Order(nil, nil) == feedgate.Latest {
+		return
+	}
+	w.ensureRecord(p.Id)
+	v := w.load(p.Id)
+	v.Feeds = w.gate.WordsOfUnheard()
+	w.joinExpiry(v, &wire.Version{Expires: p.NamedExpiry, ExpirySource: p.NamedBy})
+	w.save(p.Id, v)
+}
+
 // noteRepeatedLine is for a put without a version.
 func (w *writer) noteRepeatedLine(p *wire.VersionCommand_Put, latest *wire.Version) {
 	if w.gate == nil || !p.RepeatsLine || latest.Number == 0 {

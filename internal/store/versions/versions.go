@@ -233,6 +233,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		w.noteStay(p, latest)
 		w.noteProof(p, latest)
 		w.noteRepeatedLine(p, latest)
+		w.keepLateExpiry(p, latest)
 	case !w.expect(p.Id, latest, p.ExpectedVersion):
 	case latest.SourceVersion != nil && next.SourceVersion == nil && !w.hasNoDocument(latest):
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has a source_version, so a put must bring one", p.Id))
