@@ -268,15 +268,8 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		return false
 	}
 	deferred, allowed := false, true
-	var unlinkable error
-	if placesWallsOnly {
-		unlinkable = w.tree.check(before.fact.Name(), w.tree.folder(target))
-	}
-	if unlinkable == nil {
+	if !placesWallsOnly || w.mayLinkWalls(before.fact.Name(), target) {
 		deferred, allowed = after.decideAmongRelays(e)
-	} else if refusal.ReasonOf(unlinkable) != refusal.Conflict && w.tx.Protocol() >= wire.MendsProtocol { // only a cycle makes do with a copy
-		w.fail(unlinkable)
-		return false
 	}
 	if !allowed || !w.links.repeating && !after.overrule(e) {
 		w.fail(errNoRight(before.describe()))
@@ -312,6 +305,15 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		}
 	}
 	return w.followChange(change, before, after, e) || resumed
+}
+
+// mayLinkWalls reports false for a cycle, which makes do with a copy of the present walls. Too deep a tree fails the request.
+func (w *writer) mayLinkWalls(object string, folder []byte) bool {
+	err := w.tree.check(object, w.tree.folder(folder))
+	if err != nil && refusal.ReasonOf(err) != refusal.Conflict && w.tx.Protocol() >= wire.MendsProtocol {
+		w.fail(err)
+	}
+	return err == nil
 }
 
 // followChange takes a change that has been saved to the other names of the same things.
