@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -84,4 +85,24 @@ func TestANotedPurgeTakesTheFirstPutAndSparesItsCorrection(t *testing.T) {
 	mustRun(t, "import", "--dir", c.Dir, "--reinstate", inputFile(t, "second.jsonl", `{"id": "claim", "text": "A dented bonnet."}`))
 	serveAgain(t, c)
 	require.Contains(t, strings.Join(s.texts("ana"), " "), "bonnet")
+}
+
+// The site is lost before a retraction has reached the archive. The claim is corrected, and a catch-up then lists that retraction.
+func TestAReleaseAppliesNoListThatWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	a, old, s := startArchivedSite(t, "a wrong diagnosis")
+	awaitArchive(t, old)
+	require.NoError(t, os.Rename(a.dir, a.dir+".unmounted"))
+	s.retract("d")
+	old.Kill(old.All()...)
+	require.NoError(t, os.Rename(a.dir+".unmounted", a.dir))
+
+	c, s := startSmallSite(t)
+	mustRun(t, a.restore(c)...)
+	require.NoError(t, errorOf(s.PutDocuments(s.ctx(), docs(doc("d", "a dented bonnet")))))
+	picketFails(t, "delete any line", "catch-up", "--dir", c.Dir, old.Dir)
+	picketFails(t, "missing-restrictions.jsonl", "release", "--dir", c.Dir, "--accept-gap")
+	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", inputFile(t, "list.jsonl", `{"picket_restrictions":2}`))
+	serveAgain(t, c)
+	require.NotNil(t, s.get("ana", "d"))
 }

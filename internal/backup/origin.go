@@ -26,6 +26,8 @@ type origin struct {
 	Earlier bool `json:"earlier,omitempty"`
 	// Unapplied names the list of missing restrictions that the release waits for.
 	Unapplied string `json:"unapplied,omitempty"`
+	// AwaitsOperator says that the operator has been told to look through that list, so that nothing else may apply it.
+	AwaitsOperator bool `json:"awaits_operator,omitempty"`
 	// Relinked has the old store's revision of the kindRelink that is being applied, and the history here that has the earlier ones.
 	Relinked token.Point `json:"relinked,omitzero"`
 	// VersionsUsed is below the number of every version that was put in this cluster.

@@ -347,14 +347,14 @@ func (l *lister) settle(ctx context.Context, s *operator.Session, apply bool) er
 		if err := writeList(file, l.list); err != nil {
 			return err
 		}
-		if err := o.update(ctx, s, func() { o.Unapplied, o.Diverged = file, true }); err != nil {
+		if err := o.update(ctx, s, func() { o.Unapplied, o.Diverged, o.AwaitsOperator = file, true, o.AwaitsOperator || !apply }); err != nil {
 			return err
 		}
 	}
 	if o.Unapplied == "" {
 		return nil
 	}
-	if !apply {
+	if !apply || o.AwaitsOperator {
 		return errUnapplied(o.Unapplied, l.list)
 	}
 	return o.applyList(ctx, s, o.Unapplied, false)

@@ -144,7 +144,7 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 		return cmp.Or[error](writeList(file, a.left), unappliedError{fmt.Errorf("these are left in %s. See to each yourself, delete its line, "+
 			"and run picket catch-up --apply with that file:\n  %s", file, strings.Join(a.reasons, "\n  "))})
 	}
-	return o.update(ctx, s, func() { o.Unapplied, o.Diverged, o.Relinked = "", true, token.Point{} })
+	return o.update(ctx, s, func() { o.Unapplied, o.AwaitsOperator, o.Diverged, o.Relinked = "", false, true, token.Point{} })
 }
 
 // withoutStepsBefore leaves out the moves that an interrupted run has made. A second time, they would pass through

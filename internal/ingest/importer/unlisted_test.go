@@ -76,6 +76,16 @@ func TestAGrantThatBeginsUnderAPassedEndIsListed(t *testing.T) {
 	require.NotEmpty(t, w.readings())
 }
 
+func TestAnImportThatBringsBackARowUnderItsOwnPassedEndListsThat(t *testing.T) {
+	const member, others = "group:g,member,user:u0", "group:temps,member,user:u9,"
+	w := newWorld(t)
+	w.syncWithUntil("agency", member+",2020-01-01", others)
+	require.Empty(t, w.load("agency", member), "a row that it has had all along asks for nothing")
+	w.syncWithUntil("agency", others)
+	require.NotEmpty(t, w.load("agency", member, "group:g,member,user:u1"))
+	require.Equal(t, 1, w.lift(w.held()))
+}
+
 func TestAWallThatItsFeedHasDroppedIsListedUnderAUsersNewName(t *testing.T) {
 	const grant = "doc:d0,viewer,user:u0"
 	w := newWorld(t)
