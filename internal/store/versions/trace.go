@@ -174,6 +174,9 @@ func (o *overlay) Set(key, value []byte) error {
 // Revision is that of no write.
 func (*overlay) Revision() uint64 { return 0 }
 
+// Protocol implements store.Txn. A walk only reads, so today's rules can do no harm.
+func (*overlay) Protocol() uint32 { return wire.Protocol }
+
 // Delete is only ever for a move that has been converted, which the walk doesn't read again.
 func (*overlay) Delete([]byte) error { return nil }
 
