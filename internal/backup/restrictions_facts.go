@@ -27,6 +27,8 @@ func (l *lister) listFacts(n *news) error {
 		}
 		theirs, _ := keys.ParseFact(d.key, d.theirs.GetValue()) // only a key can be malformed
 		switch {
+		case isConnectors(ours) && ours.Relation.IsEnd() && n.edits.clients[string(d.key)]: // a pass here has renewed the lease
+			continue
 		case ours.Restricts() || ours.Relation == keys.Level:
 			if isStricter(d.pair) {
 				l.addFact(kindRestrict, d.key, d.theirs.GetValue())
@@ -245,11 +247,11 @@ func factCommand(list []restriction, ours []*wire.Op) (*wire.PermissionCommand, 
 				req.Changes = append(req.Changes, change)
 			}
 		case r.Kind == kindRemove || r.Kind == kindLeave || r.Kind == kindRelink && !r.Adds:
-			req.Changes = append(req.Changes, fact.Change(false))
+			req.Changes = append(req.Changes, repeated(fact, false))
 		case r.Kind != kindRestrict:
 			req.Changes = append(req.Changes, wallsOnlyChanges(fact)...)
 		case isStricter(p):
-			req.Changes = append(req.Changes, fact.Change(true))
+			req.Changes = append(req.Changes, repeated(fact, true))
 			unchanged := p.set(p.ours.GetValue()) // or a level or an end that a client has just set could be loosened
 			unchanged.Delete = p.ours == nil
 			command.Raw.Entries = append(command.Raw.Entries, unchanged)
@@ -258,6 +260,21 @@ func factCommand(list []restriction, ours []*wire.Op) (*wire.PermissionCommand, 
 	var err error
 	command.Request, err = req.MarshalVT()
 	return command, err
+}
+
+// repeated makes a connector's row as that connector. It reads its source again, so no stale file can undo the row,
+// while as a person's the row would outlast every later pass.
+func repeated(f keys.Fact, present bool) *picketv1.PermissionChange {
+	change := f.Change(present)
+	if isConnectors(f) {
+		change.Source = f.Sources()
+	}
+	return change
+}
+
+func isConnectors(f keys.Fact) bool {
+	name, _, _ := strings.Cut(f.Sources(), ".")
+	return len(sourcesOf(f)) == 1 && name == keys.ConnectSource
 }
 
 // wallsOnlyChanges keeps a link's sources, whose loads may then grant or end it.

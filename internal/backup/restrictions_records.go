@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ func (l *lister) listRecords(n *news) error {
 		hasImported = hasImported || strings.HasPrefix(key, string(keys.ImportedPrefix))
 	}
 	for _, d := range n.under(hasPrefix(carried[n.of]...)) {
-		if n.of == token.Permissions && isOfDepartures(d.key) || n.describesOurRecord(d) {
+		if n.staysOurs(d) {
 			continue
 		}
 		r := restriction{Kind: kindRecord, Store: n.of, Key: d.key, Value: d.theirs.GetValue(), Replaces: d.base.GetValue()}
@@ -70,6 +71,25 @@ func (l *lister) listRecords(n *news) error {
 	}
 	l.listCredentials(n)
 	return nil
+}
+
+func (n *news) staysOurs(d difference) bool {
+	return n.of == token.Permissions && (isOfDepartures(d.key) || n.describesOurRecord(d) || n.keepsOurLease(d))
+}
+
+func isConnectorsNote(key []byte) bool {
+	return bytes.HasPrefix(key, slices.Concat(keys.NotePrefix, []byte(keys.ConnectSource+".")))
+}
+
+// keepsOurLease reports whether a record is a connector's note that doesn't describe the lease which will be in force here.
+// That is ours, unless no pass here has renewed it, and the old cluster's ends sooner.
+func (n *news) keepsOurLease(d difference) bool {
+	if !isConnectorsNote(d.key) {
+		return false
+	}
+	var ours, theirs struct{ Until time.Time }
+	err := errors.Join(json.Unmarshal(d.ours.GetValue(), &ours), json.Unmarshal(d.theirs.GetValue(), &theirs))
+	return err != nil || n.edits.clients[string(d.key)] || !theirs.Until.Before(ours.Until)
 }
 
 // listForward takes the link's value, which is nil for one that only closes.
@@ -151,7 +171,7 @@ func (r restriction) join(p pair) ([]byte, error) {
 			return r.Value, nil
 		}
 		return ours, nil
-	case bytes.HasPrefix(r.Key, keys.NotePrefix):
+	case bytes.HasPrefix(r.Key, keys.NotePrefix) && !isConnectorsNote(r.Key):
 		return rules.MergeNotes(ours, r.Value, time.Now())
 	case bucket == keys.Sources:
 		return joinSourceRecords(r.Key, ours, r.Value)

@@ -82,7 +82,11 @@ func TestAnImportThatBringsBackARowUnderItsOwnPassedEndListsThat(t *testing.T) {
 	w.syncWithUntil("agency", member+",2020-01-01", others)
 	require.Empty(t, w.load("agency", member), "a row that it has had all along asks for nothing")
 	w.syncWithUntil("agency", others)
-	require.NotEmpty(t, w.load("agency", member, "group:g,member,user:u1"))
+	w.syncWithUntil("agency", member+",2020-01-01", others)
+	require.Zero(t, w.lift(w.held()), "nor does one that comes back with its end")
+	w.syncWithUntil("agency", others)
+	require.Zero(t, w.lift(w.held()))
+	w.load("agency", member, "group:g,member,user:u1")
 	require.Equal(t, 1, w.lift(w.held()))
 }
 

@@ -131,8 +131,6 @@ func (d *Diff) lack(r Rule, mode Mode) {
 		d.stale = append(d.stale, Step{Rule: missing.Rule, Remove: true})
 	case hold != "":
 		d.foreignHolds = append(d.foreignHolds, r)
-	case mode == Keep && own && d.meetsPassedEnd(r):
-		d.Steps = push(d.Steps, missing)
 	case mode == Keep, d.revoked[r.slot()] && r.Relation != Level && !r.isWallsOnly():
 	case own && (r.Restricts() && wish.Missing() || d.outlastsGrant(r)): // it is listed already, or there is nothing to lift
 		d.settled = push(d.settled, missing)

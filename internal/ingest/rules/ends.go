@@ -169,13 +169,3 @@ func (r Rule) Limit() string {
 	}
 	return keys.Fact{Relation: relation, Target: []byte(r.Subject), Until: r.Until}.DescribeLimit()
 }
-
-// meetsPassedEnd reports whether the files bring a grant back, and are silent about its end, which has passed.
-// They ask for access that they don't get, so even an import lists that end.
-func (d *Diff) meetsPassedEnd(r Rule) bool {
-	if !r.Relation.isEnd() || d.outlastsGrant(r) || r.Until > time.Now().UnixMicro() {
-		return false
-	}
-	_, isGranted := d.current.Get(r.grant())
-	return !isGranted
-}

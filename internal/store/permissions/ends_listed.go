@@ -29,19 +29,39 @@ func (w *writer) listIfUnderPassedEnd(change *picketv1.PermissionChange) (follow
 		grant, before := w.load(grantKey), w.load(endKey)
 		end := before.clone()
 		for _, other := range was.sources {
-			if request := end.requestOf(other); !grant.has(other) && reason(request.GetReason()) == pinned && !request.Present {
-				end.dropRequest(other)
+			if !grant.has(other) {
+				end.noteGrantDropped(other)
 			}
 		}
 		hadRow := was.grants() && was.has(source)
 		isNew := change.GetAdd() != nil && grant.grants() && grant.has(source) && !hadRow
-		isSilent := row.Until == nil && !row.NeverEnds && !w.req.Exported && !end.hasWordOf(source)
+		isSilent := row.Until == nil && !row.NeverEnds && !w.req.Exported && (!end.hasWordOf(source) || end.hasOutlastedGrantOf(source))
 		if isNew && isSilent && source != keys.ByHand && w.hasEnded(grant.fact) {
-			end.deferEdit(edit{source: source}, pinned)
+			why := pinned
+			if end.has(source) {
+				why = missingRow
+			}
+			end.deferEdit(edit{source: source}, why)
 			w.noteDeferred(end, source)
 		}
 		w.store(before, end)
 	}
+}
+
+// noteGrantDropped ends a source's request to lift an end. Its own end gets an unlisted one, which lasts until it names that again.
+func (s *slot) noteGrantDropped(source string) {
+	switch request := s.requestOf(source); {
+	case request.GetPresent() || source == keys.ByHand:
+	case s.has(source):
+		s.deferEdit(edit{source: source}, notSentSince)
+	case reason(request.GetReason()) == pinned:
+		s.dropRequest(source)
+	}
+}
+
+func (s *slot) hasOutlastedGrantOf(source string) bool {
+	request := s.requestOf(source)
+	return s.has(source) && request != nil && !request.Present && reason(request.Reason) == notSentSince
 }
 
 // hasWordOf reports whether a source has named an end for the row. A load sends that apart from its grant.
