@@ -88,14 +88,15 @@ func leastGarbage(role cluster.Role) uint64 {
 // allowedGarbage is a quarter of the live heap, or leastGarbage if that is more. The default of doubling wastes a
 // gigabyte on a full mirror, and collects many times a second on a small one. A gateway's collections slow the searches
 // that meet them, so it may double, up to twice the least. A mirror has next to no pointers, so a very large one makes
-// a collection no dearer, and earns no more. A store's heap is mostly small records, which are dear to mark, so it may double too.
+// a collection no dearer, and earns no more.
+// A store's heap is mostly small records, which are dear to mark, so it may grow fourfold, by up to four times the least.
 func allowedGarbage(role cluster.Role, live uint64) uint64 {
 	least := leastGarbage(role)
 	switch role {
 	case cluster.Gateway:
 		return min(max(least, live), 2*least)
 	case cluster.Permissions, cluster.Versions:
-		return max(least, min(live, 4*least), live/4)
+		return max(least, min(3*live, 4*least), live/4)
 	default:
 	}
 	return max(least, live/4)

@@ -33,6 +33,9 @@ func (w *writer) reach(names ...string) []place { return w.reachFor("", names...
 
 // reachFor is reach for the parent that a source gives.
 func (w *writer) reachFor(placer string, names ...string) (places []place) {
+	if len(names) == 1 && w.leadsNowhere(names[0]) {
+		return []place{{name: names[0]}}
+	}
 	stops, nearestFirst := w.findStops(placer, names)
 	for _, name := range names {
 		stops[name].arrive(place{name: name})
@@ -54,6 +57,11 @@ func (w *writer) reachFor(placer string, names ...string) (places []place) {
 		}
 	}
 	return places
+}
+
+// leadsNowhere spares most names the walk.
+func (w *writer) leadsNowhere(name string) bool {
+	return w.tx.Protocol() >= wire.MendsProtocol && !strings.HasPrefix(name, departurePrefix) && len(w.linksFrom(name))+len(w.spellings(name)) == 0
 }
 
 // findStops reads the links and spellings of some names, and of all that those lead to.

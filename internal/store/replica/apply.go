@@ -101,11 +101,8 @@ func (r *Replica) apply(s *state.State, entries []*raftpb.Entry, writes []*Write
 			return ops, err
 		}
 		ops += len(effect.Change.GetOps())
-		r.feed.Publish(s.Lineage(), entry.GetIndex(), feed.Abridged(effect.Change, r.cfg.Machine))
-		if outcome := effect.Outcome; outcome != nil {
-			outcome.Term = r.feed.TermOf(outcome.Point.Revision)
-		}
-		due := answer{Effect: effect}
+		effect.Change = feed.Abridged(effect.Change, r.cfg.Machine)
+		due := answer{Effect: effect, index: entry.GetIndex(), lineage: s.Lineage()}
 		if len(writes) > 0 && writes[0].index == entry.GetIndex() {
 			due.write, writes[0], writes = writes[0], nil, writes[1:]
 		}
@@ -123,21 +120,28 @@ type sharedAnswers struct {
 	bytes int
 }
 
-// An answer is for those who await an entry's request, and for its write if this replica proposed it.
+// An answer is for those who await an entry's revision or its request, and for its write if this replica proposed it.
 type answer struct {
 	state.Effect
-	write *Write
+	index   uint64
+	lineage *wire.Lineage
+	write   *Write
 }
 
 func (a *sharedAnswers) give(r *Replica) {
 	r.cfg.Together(func() {
 		for _, due := range a.due {
+			r.feed.Publish(due.lineage, due.index, due.Change)
+			if outcome := due.Outcome; outcome != nil {
+				outcome.Term = r.feed.TermOf(outcome.Point.Revision)
+			}
 			r.feed.Served(due.RequestID)
 			if due.write != nil {
 				due.write.reply(due.Outcome, due.Rejection)
 			}
 		}
 	})
+	clear(a.due)
 	a.due = a.due[:0]
 }
 

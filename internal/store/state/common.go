@@ -55,14 +55,14 @@ func (c *commonKeys) forget(ops []*wire.Op) {
 	}
 }
 
-// learn takes the slots that an accepted command has read and left alone. Of a large command's absent
-// keys, only control records are asked for again.
+// learn takes the slots that an accepted command has read, as it has left them. Of a large command's absent
+// keys, only control records are asked for again, and none of those that it has written.
 func (c *commonKeys) learn(tx *txn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range tx.readCommon {
 		key := s.key[1:]
-		if s.dirty || len(s.value) > mostCommonBytes || !s.exists && !tx.isSmall && keys.BucketOf(key) != keys.Control {
+		if s.dirty && !tx.isSmall || len(s.value) > mostCommonBytes || !s.exists && !tx.isSmall && keys.BucketOf(key) != keys.Control {
 			continue
 		}
 		if c.keys == nil || len(c.keys) >= mostCommonKeys {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -20,19 +22,31 @@ const (
 type recentScans struct {
 	found   map[string][]pair
 	lengths prefixLengths
-	bytes   int
+	// examples has a key that was once under each of some prefixes. To read it is quicker than to seek another.
+	examples map[string][]byte
+	bytes    int
 }
 
 type pair struct{ key, value []byte }
 
 // learn takes all the pairs that the database has under a prefix, which has at least a bucket.
 func (r *recentScans) learn(prefix []byte, pairs []pair, bytes int) {
-	if r.found == nil || r.bytes > mostScansBytes {
-		*r = recentScans{found: map[string][]pair{}, lengths: prefixLengths{}}
-	}
+	r.makeRoom()
 	r.found[string(prefix)] = pairs
 	r.lengths.add(prefix)
 	r.bytes += bytes + len(prefix) + pairOverhead
+}
+
+func (r *recentScans) learnExample(prefix, key []byte) {
+	r.makeRoom()
+	r.examples[string(prefix)] = slices.Clone(key)
+	r.bytes += len(prefix) + len(key) + pairOverhead
+}
+
+func (r *recentScans) makeRoom() {
+	if r.found == nil || r.bytes > mostScansBytes {
+		*r = recentScans{found: map[string][]pair{}, examples: map[string][]byte{}, lengths: prefixLengths{}}
+	}
 }
 
 // forget drops the prefixes under which an entry has changed a key.

@@ -71,6 +71,9 @@ type txn struct {
 	ops   []*wire.Op
 	size  int // of ops
 	fault error
+	// These are the rest of newSlot's blocks.
+	spareSlots []slot
+	spareKeys  []byte
 
 	// state is nil unless the txn may use what that keeps in memory.
 	state *State
@@ -103,7 +106,7 @@ const bytesPerSlot, mostExpectedSlots = 20, 20_000
 
 // commandTxn returns the txn of the writer or of a rehearsal, with room for the command's keys.
 func (s *State) commandTxn(guard *guard, command *wire.Command) *txn {
-	slots := make(map[string]*slot, min(len(command.Body)/bytesPerSlot, mostExpectedSlots))
+	slots := make(map[string]*slot, min(slotsAtOnce+len(command.Body)/bytesPerSlot, mostExpectedSlots))
 	return &txn{guard: guard, db: s.db, slots: slots, state: s}
 }
 
@@ -122,7 +125,7 @@ func (t *txn) slot(key []byte) (*slot, error) {
 	if len(key) < 2 {
 		return nil, refusal.Invalid("key %q is shorter than a bucket", key)
 	}
-	s := &slot{key: userKey(key)}
+	s := t.newSlot(key)
 	if t.recall(key, s) {
 		t.slots[string(key)] = s
 		return s, nil
@@ -135,6 +138,23 @@ func (t *txn) slot(key []byte) (*slot, error) {
 	}
 	t.slots[string(key)] = s
 	return s, t.fail(t.points.Error())
+}
+
+// slotsAtOnce is about what an ordinary write reads.
+const slotsAtOnce = 16
+
+// newSlot takes the slot and its key from blocks, which last only as long as the command.
+func (t *txn) newSlot(key []byte) *slot {
+	if len(t.spareSlots) == 0 {
+		t.spareSlots = make([]slot, slotsAtOnce)
+	}
+	if len(t.spareKeys) <= len(key) {
+		t.spareKeys = make([]byte, 1+len(key)+slotsAtOnce*bytesPerSlot)
+	}
+	s := &t.spareSlots[0]
+	s.key = append(append(t.spareKeys[:0:1+len(key)], spaceKeys), key...)
+	t.spareSlots, t.spareKeys = t.spareSlots[1:], t.spareKeys[len(s.key):]
+	return s
 }
 
 func (t *txn) openPoints() (err error) {
@@ -179,7 +199,7 @@ func (t *txn) write(key, value []byte, exists bool) error {
 	if t.size += len(key) + len(value) + len(s.value); t.size > maxChange {
 		return refusal.Invalid("the write would change more than %d MiB of records: send it in smaller parts", maxChange>>20)
 	}
-	t.ops = append(t.ops, &wire.Op{Key: s.key[1:], Value: value, Deleted: !exists, Existed: s.exists, Old: s.value})
+	t.ops = append(t.ops, &wire.Op{Key: bytes.Clone(key), Value: value, Deleted: !exists, Existed: s.exists, Old: s.value})
 	if !s.dirty {
 		t.dirty = append(t.dirty, s)
 	}
@@ -207,13 +227,29 @@ func (t *txn) recallScan(prefix []byte) (pairs []pair, ok bool) {
 	return pairs, ok
 }
 
+func (t *txn) exampleOf(prefix []byte) []byte {
+	if !t.isSmall {
+		return nil
+	}
+	return t.state.scans.examples[string(prefix)]
+}
+
 func (t *txn) HasPrefix(prefix []byte) (bool, error) {
 	if pairs, ok := t.recallScan(prefix); ok {
 		t.noteRead(prefix)
 		return len(pairs) > 0, nil
 	}
+	if example := t.exampleOf(prefix); example != nil {
+		if _, exists, err := t.Get(example); exists || err != nil {
+			return exists, err
+		}
+	}
 	found, err := t.seek(prefix)
-	if !found && err == nil && t.sharesScan(prefix) {
+	switch {
+	case err != nil:
+	case found && t.isSmall:
+		t.state.scans.learnExample(prefix, t.ranges.Key()[1:])
+	case !found && t.sharesScan(prefix):
 		t.state.scans.learn(prefix, nil, 0)
 	}
 	return found, err
