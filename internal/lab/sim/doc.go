@@ -11,7 +11,8 @@
 // A seed decides 12 s of overlapping faults: kills, power loss, clean stops, pauses, empty and older disks, replaced
 // replicas that wake, a store that goes back while a gateway boots late, clean restarts of a whole store with machines
 // missing, returns to the disks of such a stop, zones that fail, partitions, clock jumps, and lost, repeated and stray
-// messages. In some seeds a majority is too slow for a flood, whose callers repeat. Meanwhile the real
+// messages. In some seeds a majority is too slow for a flood, whose callers repeat. In some, documents are moved out
+// from under revocations. Meanwhile the real
 // controller may give replicas' places to spares, and the replicas may be upgraded one by one.
 // Then the faults end, and the cluster must recover, with identical replicas.
 // A thousand seeds take two minutes on two cores.

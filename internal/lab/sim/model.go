@@ -48,6 +48,7 @@ type entry struct {
 	// edges has each one's end, or never.
 	edges map[edge]int64
 	docs  map[string]document
+	moves moves
 }
 
 type document struct {
@@ -77,6 +78,7 @@ func (l *log) append(revision uint64, wr *write) {
 	next.needs = [2]uint64{max(next.needs[0], wr.after[0]), max(next.needs[1], wr.after[1])}
 	if wr.edge != nil {
 		next.edges = withEdge(maps.Clone(next.edges), *wr.edge, wr.until)
+		next.moves = next.moves.after(wr, l.entries[len(l.entries)-1], next)
 	} else {
 		next.docs = maps.Clone(next.docs)
 		next.docs[wr.version.doc] = changed(next.docs[wr.version.doc], wr, l.usedThrough)
@@ -116,8 +118,11 @@ func (e entry) has(object, relation, subject string, time int64) bool {
 	return time < e.edges[edge{object, relation, subject, false}]
 }
 
-func (e entry) principals(user string, time int64) []string {
-	principals := []string{"user:" + user}
+func (e entry) principals(user string, time int64) []string { return e.above("user:"+user, time) }
+
+// above returns a user or group, and all the groups that it is in.
+func (e entry) above(member string, time int64) []string {
+	principals := []string{member}
 	for i := 0; i < len(principals); i++ {
 		for _, group := range groups {
 			if e.has(group, "member", principals[i], time) && !slices.Contains(principals, group) {
@@ -128,14 +133,19 @@ func (e entry) principals(user string, time int64) []string {
 	return principals
 }
 
-// allows is the permission half of who may see what.
-func (e entry) allows(user, doc string, time int64) bool {
-	principals, chain := e.principals(user, time), []string{"doc:" + doc}
+func (e entry) chain(doc string, time int64) []string {
+	chain := []string{doc}
 	for _, folder := range folders {
-		if e.has(chain[0], "parent", folder, time) {
+		if e.has(doc, "parent", folder, time) {
 			chain = append(chain, folder)
 		}
 	}
+	return chain
+}
+
+// allows is the permission half of who may see what.
+func (e entry) allows(user, doc string, time int64) bool {
+	principals, chain := e.principals(user, time), e.chain("doc:"+doc, time)
 	granted, blocked, inherits := false, false, true
 	for _, object := range chain {
 		for _, principal := range principals {
@@ -149,7 +159,7 @@ func (e entry) allows(user, doc string, time int64) bool {
 		}
 		inherits = inherits && !e.has(object, "inherit", "false", time)
 	}
-	return granted && !blocked
+	return granted && !blocked && !e.moves.keepOut(principals, chain[0])
 }
 
 // holds is the version half.

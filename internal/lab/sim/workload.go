@@ -37,6 +37,8 @@ type write struct {
 	author string
 	// bulk makes sure that it is one, as some of the others are.
 	bulk bool
+	// lacksLift makes it a key's without that scope.
+	lacksLift bool
 	// One of these.
 	edge    *edge
 	version *versionChange
@@ -94,13 +96,13 @@ func (w *world) drawWrite(s token.Store) *write {
 	principal := pick(r, "user:"+pick(r, users...), pick(r, groups...))
 	doc := "doc:" + pick(r, documents...)
 	object := pick(r, doc, pick(r, folders...))
-	return w.limit(&write{store: s, edge: pick(r,
+	return w.asMove(w.limit(&write{store: s, edge: pick(r,
 		&edge{object, "viewer", principal, w.chance(0.3)},
 		&edge{object, "viewer", principal, w.chance(0.3)},
 		&edge{object, "blocked", principal, w.chance(0.7)},
 		&edge{pick(r, groups...), "member", principal, w.chance(0.4)},
 		&edge{doc, "parent", pick(r, folders...), w.chance(0.2)},
-	)})
+	)}))
 }
 
 // limit makes some writes about limits, in the runs that have those. It has random numbers of its own, so that a
@@ -138,7 +140,7 @@ func (wr *write) body() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return (&wire.PermissionCommand{Request: request, MayLift: true, Raw: mark}).MarshalVT()
+		return (&wire.PermissionCommand{Request: request, MayLift: !wr.lacksLift, Raw: mark}).MarshalVT()
 	}
 	command := &wire.VersionCommand{Raw: mark}
 	switch v := wr.version; {

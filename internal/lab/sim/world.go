@@ -50,6 +50,8 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 type world struct {
 	// limits is nil in a run without any: see limit.
 	limits *rand.Rand
+	// movesWithoutLift is for half of the other runs: see departures.go.
+	movesWithoutLift bool
 
 	shape
 	rand   *rand.Rand
@@ -82,6 +84,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	if seed%2 == 1 {
 		w.limits = rand.New(rand.NewPCG(seed, 1))
 	}
+	w.movesWithoutLift = w.limits == nil && seed%4 >= 2
 	return w
 }
 
