@@ -48,7 +48,7 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 		s.witness.serve(trail.Token(entry.Snapshot))
 		var id string
 		err = s.waits.measure(ctx, func() (err error) {
-			id, err = s.append(ctx, startOf(began, answered), entry)
+			id, err = s.append(ctx, startOf(began.UnixMicro(), answered.UnixMicro(), answered.Sub(began), entry.Snapshot.GetTime()), entry)
 			return err
 		})
 		if err != nil {
@@ -60,10 +60,14 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// startOf returns a request's start time. If the wall clock was set back
-// meanwhile, it is the start by the new setting, as the snapshot's time may be.
-func startOf(began, now time.Time) int64 {
-	return min(began.UnixMicro(), now.Add(-now.Sub(began)).UnixMicro())
+// startOf returns a request's start time, given the wall clock at its two ends. If that was set meanwhile, the
+// snapshot's time, which the stores' clocks have checked, tells which setting is right.
+func startOf(began, ended int64, took time.Duration, snapshot int64) int64 {
+	byNewSetting := ended - took.Microseconds()
+	if snapshot >= byNewSetting {
+		return byNewSetting
+	}
+	return min(began, byNewSetting)
 }
 
 func (s *Service) append(ctx context.Context, start int64, entry *wire.TrailEntry) (id string, err error) {

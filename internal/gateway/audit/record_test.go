@@ -2,6 +2,7 @@ package audit
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,4 +18,14 @@ func TestTheTrailRecordsCountsWithoutTheirValues(t *testing.T) {
 	require.Equal(t, []uint32{2}, recorded.Facets[0].Counts)
 	require.Equal(t, trail.AppendTextHash(nil, "marine"), recorded.Facets[0].Hashes)
 	require.NotContains(t, recorded.String(), "marine")
+}
+
+func TestARequestIsDatedByTheSettingOfTheClockThatItsSnapshotHas(t *testing.T) {
+	const right, hour, took = int64(1e15), int64(3600e6), int64(1000)
+	for name, ends := range map[string][2]int64{
+		"never set": {right, right + took}, "slow, and set right": {right - hour, right + took},
+		"fast, and set right": {right + hour, right + took}, "right, and set ahead": {right, right + hour + took},
+	} {
+		require.Equal(t, right, startOf(ends[0], ends[1], time.Millisecond, right+took/2), name)
+	}
 }
