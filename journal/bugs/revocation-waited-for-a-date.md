@@ -8,4 +8,6 @@
 
 **Fix.** A write that only restricts is sent without one. The leader then dates it by the last time that was vouched for, plus what has elapsed, and no later than its own clock. That is never late. It can be early by a slow leader's error, so that a restore to just before it has the restriction too. I didn't add a mark for undated entries: it is a new format, and an early date already puts the write in every restore that should have it.
 
-**Test.** `TestARestrictionWaitsForNoDate`, in both stores.
+At first I took the test for what goes first in a queue as the test for what only restricts. A model showed that it also counts the removal of a wall, and any level, so `restore --to` served a user before her wall was lifted. A queue may guess generously, and a date may not.
+
+**Test.** `TestARestrictionWaitsForNoDate`, in both stores, and `TestOnlyWhatCannotOpenGoesWithoutADate`.

@@ -46,7 +46,7 @@ func (svc *Service) writePermissions(
 		return nil, err
 	}
 	w.command.Bulk, w.restricts = isBulk(req.Changes), slices.ContainsFunc(req.Changes, isRestriction)
-	w.opensNothing = !slices.ContainsFunc(req.Changes, func(c *picketv1.PermissionChange) bool { return !isRestriction(c) })
+	w.opensNothing = onlyCloses(req, credential.Of(ctx).Has(credential.Lift))
 	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
 	if protocol.InForce(wire.RulesProtocol) { // a replica of release 0.3.1 stops at this field
 		cmd.PastTime = svc.Follower.Fencer.PastTime()
@@ -79,6 +79,15 @@ func isBulk(changes []*picketv1.PermissionChange) bool {
 		}
 	}
 	return grants >= bulkItems || len(changes) >= bulkRestrictions
+}
+
+// onlyCloses reports whether a request can open nothing, whatever the store holds. A level can, since it may be the laxer one.
+func onlyCloses(req *picketv1.WritePermissionsRequest, mayLift bool) bool {
+	keepsWalls := req.KeepWalls || !mayLift
+	return !req.Lift && !req.Complete && !slices.ContainsFunc(req.Changes, func(c *picketv1.PermissionChange) bool {
+		removed := c.GetRemove().GetRelation()
+		return c.GetSuspend() == "" && c.GetAdd().GetRelation() != "blocked" && removed != "viewer" && (removed != "member" || !keepsWalls)
+	})
 }
 
 func isRestriction(change *picketv1.PermissionChange) bool {
