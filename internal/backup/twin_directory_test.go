@@ -241,6 +241,42 @@ func TestTheDirectoryFindsAMembershipThatAListHasLeftStanding(t *testing.T) {
 	require.False(t, restored.reads("user:ana", "doc:d0"))
 }
 
+// withTeam returns a site whose directory has ana in a team, and its restored backup.
+func withTeam(t *testing.T, isMember bool) (old, restored office) {
+	old = newOffice(t)
+	old.provision("POST", "Users/ana", `{"userName": "ana"}`)
+	old.provision("POST", "Groups/team", `{"displayName": "team"}`)
+	if isMember {
+		old.members("Groups/team", "add", "Users/ana")
+	}
+	return old, old.restored()
+}
+
+// She has left the team since the restored time, and may have joined it only after that.
+func TestARenamedMemberWhoIsPutBackIsBehindHerGroupsWalls(t *testing.T) {
+	for _, wasMember := range []bool{true, false} {
+		old, restored := withTeam(t, wasMember)
+		old.members("Groups/team", "add", "Users/ana")
+		old.members("Groups/team", "remove", "Users/ana")
+		restored.catchUp(old, toATime)
+		restored.patch("Users/ana", "replace", "userName", `"anna"`)
+		restored.members("Groups/team", "add", "Users/ana")
+		restored.write(keys.ByHand, "doc:d0,viewer,user:anna", "doc:d1,viewer,user:anna", "doc:d0,blocked,group:team")
+		require.Equal(t, []string{"user:anna doc:d1"}, restored.readings())
+	}
+}
+
+func TestADeletedUsersMembershipKeepsNoGroupFromBeingDeleted(t *testing.T) {
+	old, restored := withTeam(t, false)
+	old.members("Groups/team", "add", "Users/ana")
+	restored.provision("DELETE", "Users/ana", "")
+	restored.catchUp(old, fromDisks)
+	restored.patch("Groups/team", "replace", "members", "[]")
+	members := restored.permissions.Read(&wire.GetRequest{Prefixes: [][]byte{keys.Directory.Key("m/")}}).Ops
+	require.Empty(t, members, "the deletion would wait for those for ever")
+	require.True(t, restored.provision("DELETE", "Groups/team", ""))
+}
+
 // A staff is the truth at the directory: the present name of each label.
 type staff struct {
 	r     *rand.Rand
