@@ -33,7 +33,7 @@ func TestPrefixesAndTheLeastSimilarityAcrossARestore(t *testing.T) {
 		query, passage, similarity string
 		sent, found                []string
 	}{
-		{"query: ", "passage: ", "0.9", []string{"query: inundation"}, nil},
+		{"query: ", "passage: ", "0.9", []string{"passage: " + endpoint.Probe, "query: inundation"}, nil},
 		{"q: ", "p: ", "default", []string{"p: flood", "q: inundation"}, []string{"flood"}},
 	} {
 		service.TakeCalls()
