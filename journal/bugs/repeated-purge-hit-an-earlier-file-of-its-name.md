@@ -6,6 +6,6 @@ A model found it, in a check of the work on 0.4.1. Release 0.4.0 has it too.
 
 **Cause.** An id that a file has left stands for that file, and only unknown ids were noted.
 
-**Fix.** On hold, an id that a file had left before the gap counts as unknown.
+**Fix.** In a restored cluster on hold, an id that a file had left before the backup counts as unknown. A store that has lost writes is left as it was: its release finds lost retractions by the other nodes' evidence, and an honest repeat by an old name must pass.
 
 **Test.** `TestOnHoldANameThatAFileHadLeftIsNotThatFiles`.

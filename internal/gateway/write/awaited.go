@@ -163,10 +163,10 @@ func (svc *Service) repeatOne(ctx context.Context, r awaited.Restriction) error 
 
 // lacksAny reports whether the store may lack the document or the version that any of a request's restrictions names.
 func (svc *Service) lacksAny(ctx context.Context, req writeRequest, restrictions []awaited.Restriction) (bool, error) {
-	records, loss, err := svc.readRestricted(ctx, req)
+	records, err := svc.readRestricted(ctx, req)
 	return slices.ContainsFunc(restrictions, func(r awaited.Restriction) bool {
 		record := records[r.Document]
-		return record.GetNumber() == 0 || r.Version != nil && *r.Version != record.Number || hadLeftBeforeGap(record, loss)
+		return record.GetNumber() == 0 || r.Version != nil && *r.Version != record.Number || svc.hadLeftBeforeGap(record)
 	}), err
 }
 
