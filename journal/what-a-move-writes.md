@@ -31,6 +31,8 @@ To write a difference, the store must know what changed without reading the fold
 - Large records are decoded once for the process, and checked against their bytes at each use.
 
 The first move from a wide folder still reads it whole. That exceeds its budget, and is rehearsed off the applying thread.
+The moves that came meanwhile exceeded theirs too, and queued for rehearsals of their own: with 300,000 viewers, 390 of 1,500 were refused, and the median took 7.4 s.
+A gateway now has them wait for the first, and try within their budget again. None is refused, the median is 8 ms, and the worst 9.4 s. The worst revocation takes 0.6 s.
 
 ## Routes
 

@@ -84,8 +84,11 @@ func (w *write) offerWithinBudget(ctx context.Context) (*wire.Outcome, error) {
 		return nil, refusal.Invalid("nothing was done, since these documents have had so many other ids that the request " +
 			"would hold up other retractions: send it in smaller parts")
 	}
-	cmd.MostSteps, cmd.Bulk, cmd.Rehearse = 0, true, true
-	return w.offerInTurn(ctx)
+	again := func() (*wire.Outcome, error) { return w.offerInTurn(ctx) }
+	return w.heavy.offer(ctx, cmd.Author, again, func() (*wire.Outcome, error) {
+		cmd.MostSteps, cmd.Bulk, cmd.Rehearse = 0, true, true
+		return again()
+	})
 }
 
 func (w *write) offerInTurn(ctx context.Context) (*wire.Outcome, error) {

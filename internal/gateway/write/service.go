@@ -27,6 +27,7 @@ type Service struct {
 	retries locker.Locker
 	traces  traceQueue
 	pacing  pacing
+	heavy   heavyWrites
 
 	// markFault says which retractions have long been without marks. It is nil if none has.
 	markFault atomic.Pointer[string]
