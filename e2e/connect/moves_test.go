@@ -47,6 +47,7 @@ var moves = []story{
 	{"AnEditClosesWithoutStateOrDirectory", anEditClosesWithoutStateOrDirectory},
 	{"ACopyOfATemplateIsOnlySuspected", aCopyOfATemplateIsOnlySuspected},
 	{"AFolderThatIsSeenHalfCopiedKeepsItsWall", aFolderThatIsSeenHalfCopiedKeepsItsWall},
+	{"ANamesakeInAnotherShareIsSuspected", aNamesakeInAnotherShareIsSuspected},
 	{"AChosenFolderShedsNoGate", aChosenFolderShedsNoGate},
 }
 
@@ -645,17 +646,25 @@ func anEditClosesWithoutStateOrDirectory(s *site, _ company) {
 	t := s.t
 	s.write("a.txt", about("Jones"), "")
 	s.write("old.txt", letter, "")
+	for _, name := range []string{"smith/suit.txt", "1.txt"} {
+		s.write(name, about(name)+" "+footer, "")
+	}
 	require.NoError(t, os.WriteFile(s.domain.Path(s.share, "older.txt"), []byte(secret), 0o666))
 	require.NoError(t, os.Chtimes(s.domain.Path(s.share, "older.txt"), time.Unix(1_700_000_000, 0), time.Unix(1_700_000_000, 0)))
 	s.pass()
 	s.stopAnswering()
 	s.write("a.txt", letter, "")
+	s.wall("folder", "smith")
+	s.write("smith/suit.txt", "Not a word of it is left.", "")
+	s.write("new.txt", about("new")+" "+footer, "")
 	s.state = t.TempDir()
 	s.follow("--every", "50ms")
 	rig.Eventually(t, "the share waits", func() bool { return len(s.note(t.Context(), "claims").WaitsFor) > 0 })
 	require.Equal(t, secret, s.served("ana", "a.txt")+s.served("ana", "older.txt"))
 	s.startAnswering()
 	rig.Eventually(t, "all is served", func() bool { return s.served("ana", "a.txt")+s.served("ana", "old.txt") == letter+letter })
+	rig.Eventually(t, "the new letter is served", func() bool { return s.served("ana", "new.txt") != "" })
+	require.NotEmpty(t, s.served(walled, "new.txt"), "a file that was shut for the pass still shows that the footer is open")
 }
 
 // A walled matter whose form is still blank is deleted. Another is begun from the template, in that pass or a later one.
@@ -702,4 +711,25 @@ func aFolderThatIsSeenHalfCopiedKeepsItsWall(s *site, _ company) {
 	other.pass()
 	other.requireWalled("smith/advice.txt", "brown/advice.txt", "jones/suit.txt")
 	require.NotEmpty(s.t, other.served(walled, "jones/advice.txt"))
+}
+
+// Two restricted files are rewritten, and moved to another share under their names. The walled one is loaded there first.
+func aNamesakeInAnotherShareIsSuspected(s *site, _ company) {
+	other := s.another()
+	for _, name := range []string{"hr/offers.txt", "hr/cuts.txt", "stays.txt"} {
+		s.write(name, about(name), "")
+	}
+	s.pass()
+	s.wall("doc", "hr/offers.txt")
+	s.picket("retract", "claims/hr/cuts.txt")
+	require.NoError(s.t, s.admin.RemoveAll("hr"))
+	other.write("2027/offers.txt", letter, "")
+	other.write("2027/canteen.txt", "The canteen opens at noon.", "")
+	other.pass()
+	s.pass()
+	other.write("2028/cuts.txt", secret, "")
+	other.pass()
+	other.requireWalled("2027/offers.txt")
+	require.Empty(s.t, other.served("ana", "2028/cuts.txt"))
+	require.NotEmpty(s.t, other.served(walled, "2027/canteen.txt"))
 }

@@ -189,7 +189,7 @@ func (m *matcher) hasVanished(id string) bool {
 	doc := m.stored[id]
 	to := doc.GetMovedTo() // an import that was interrupted may have named a place that the file has left since
 	isUnfound := to == "" || m.stored[to] == nil && !m.hasText(to) && m.isOffDisk(to)
-	return doc != nil && isUnfound && m.movedTo[id] == "" && !m.hasText(id) && (m.gone[id] || m.HasLeft(id))
+	return doc != nil && isUnfound && m.movedTo[id] == "" && !m.hasText(id) && (m.gone[id] || m.HasLeft(id) || m.hasLeftAnotherShare(id))
 }
 
 // isCovered reports whether the import knows what has become of a document's file.

@@ -148,6 +148,7 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	x.matchLate()
 	x.noteNewFolders()
 	m.findMissing()
+	m.findMissingInOtherShares()
 	m.suspectSampled()
 	x.findMissing()
 	plan.FolderMoves = x.folderMoves()

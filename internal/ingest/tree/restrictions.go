@@ -66,7 +66,7 @@ func (m *matcher) isOpen(t traceset.Trace, to string, skip func(id string) bool)
 			if id == to || skip != nil && skip(id) || a.Hidden || a.Unplaced && len(unserved) > 0 || m.isStricter(id, to) {
 				continue
 			}
-			if !isSubset(a.Gates, gates) {
+			if !isSubset(m.gatesOfWitness(id), gates) {
 				if m.isConnected(to) && common.add(id) {
 					return true
 				}
@@ -89,6 +89,15 @@ func (m *matcher) viewersToCome(id string) []string {
 func (m *matcher) gatesToCome(id string) []string {
 	if share := m.shareOf(id); share != nil {
 		return share.Files[id].Gates
+	}
+	return m.accessOf(id).Gates
+}
+
+// gatesOfWitness goes by the server too for a file whose text is unchanged. The cluster may have more for the time being:
+// a pass shuts what it can't yet vouch for, and a directory keeps its joiners out.
+func (m *matcher) gatesOfWitness(id string) []string {
+	if m.isUnchanged(id) {
+		return m.gatesToCome(id)
 	}
 	return m.accessOf(id).Gates
 }

@@ -103,7 +103,7 @@ func (c *commonness) add(id string) bool {
 	if !c.isConnected(id) {
 		return false
 	}
-	c.audiences[strings.Join(c.accessOf(id).Gates, " ")] = true
+	c.audiences[strings.Join(c.gatesOfWitness(id), " ")] = true
 	if text := sketchOf(c.stored[id]); !c.isRetracted && !c.texts[text] {
 		c.texts[text] = true
 		own := c.had(id)
