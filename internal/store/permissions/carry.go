@@ -46,9 +46,12 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		heard = w.hearingOf(c)
 		w.relink(c, source)
 	}
-	if c.From == c.To || isUser(c.From) && w.isConnector() { // a connector copies a renamed user's restrictions itself
+	if c.From == c.To {
 		w.mark(c.To)
 		return false
+	}
+	if isUser(c.From) && w.isConnector() {
+		return heard == first && w.followRenamedAccount(c.From, c.To)
 	}
 	w.hasSetOut = w.departures != nil && w.departures.hasSetOut(c, heard)
 	defer func() { w.hasSetOut = false }()

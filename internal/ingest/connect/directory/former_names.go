@@ -11,7 +11,7 @@ import (
 )
 
 // People and feeds go on using an account's former name. The store repeats under its present one whatever closes that,
-// for as long as no other account has it. What closed it before the rename is copied by renames.go.
+// for as long as no other account has it. What closed it before is copied by renames.go, and with the first link.
 //
 // A name is linked only while it is in none of a directory's groups. Otherwise their denies would become the new name's own walls.
 

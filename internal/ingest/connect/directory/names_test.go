@@ -34,6 +34,45 @@ func TestARestrictionOfAFormerNameFollowsItsAccount(t *testing.T) {
 	}
 }
 
+// Ana is renamed, and restricted by her old name before one of that pass's writes.
+func TestARestrictionDuringARenameIsNotLost(t *testing.T) {
+	for _, restriction := range [][]*picketv1.PermissionChange{
+		{rule("doc:claim", "blocked", "user:ana")}, {suspend("user:ana")}, {rule("doc:claim", "blocked", "group:temps"), rule("group:temps", "member", "user:ana")},
+	} {
+		for at, isRestricted := 1, true; isRestricted; at++ {
+			s := newOffice(t)
+			s.directory.accounts[0].name, s.writes, isRestricted = "anna", 0, false
+			s.beforeWrite = func() error {
+				if s.writes == at {
+					s.write("", restriction...)
+					isRestricted = true
+				}
+				return nil
+			}
+			s.pass()
+			require.Equal(t, !isRestricted, s.reads("anna", "claim"), "%v before write %d", restriction, at)
+		}
+	}
+}
+
+// Ana becomes anna. A second ana comes, becomes ben, and is suspended by her old name. A wall that was lifted stays so.
+func TestAFormerNameStandsForItsLastHolder(t *testing.T) {
+	s := newOffice(t)
+	s.write("", rule("doc:claim", "blocked", "user:ana"))
+	s.directory.accounts[0].name = "anna"
+	s.pass()
+	s.write("", revocation("doc:claim", "blocked", "user:anna"))
+	s.restart()
+	s.pass()
+	s.addAccount("2", "ana")
+	s.pass()
+	s.directory.accounts[1].name = "ben"
+	s.pass()
+	require.True(t, s.reads("ben", "audit"))
+	s.write("", suspend("user:ana"))
+	require.True(t, s.reads("anna", "claim") && !s.reads("ben", "audit"))
+}
+
 // A wall against ana's group is lifted after her rename, and she then leaves the group that a file denies.
 func TestARenameMakesNoWallOfHerGroupsHerOwn(t *testing.T) {
 	s := newOffice(t)

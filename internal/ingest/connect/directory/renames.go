@@ -188,6 +188,13 @@ func (l listing) naming(w *wanted) (n naming) {
 				"revoke those, and run picket resume", rec.user))
 		}
 	}
+	for principal, user := range w.users { // a name stands for its last holder alone
+		for _, old := range byUser[user] {
+			if old.isFormer && old.principal != principal && !l.records[record{user, old.principal, false}] && !l.yields(row{principal, user}) {
+				n.dropped = append(n.dropped, old)
+			}
+		}
+	}
 	slices.Sort(n.warnings)
 	return n
 }
