@@ -646,7 +646,7 @@ func anEditClosesWithoutStateOrDirectory(s *site, _ company) {
 	t := s.t
 	s.write("a.txt", about("Jones"), "")
 	s.write("old.txt", letter, "")
-	for _, name := range []string{"smith/suit.txt", "1.txt"} {
+	for _, name := range []string{"smith/suit.txt", "1.txt", "2.txt", "3.txt", "4.txt"} {
 		s.write(name, about(name)+" "+footer, "")
 	}
 	require.NoError(t, os.WriteFile(s.domain.Path(s.share, "older.txt"), []byte(secret), 0o666))
@@ -654,6 +654,7 @@ func anEditClosesWithoutStateOrDirectory(s *site, _ company) {
 	s.pass()
 	s.stopAnswering()
 	s.write("a.txt", letter, "")
+	s.picket("retract", "claims/4.txt")
 	s.wall("folder", "smith")
 	s.write("smith/suit.txt", "Not a word of it is left.", "")
 	s.write("new.txt", about("new")+" "+footer, "")
