@@ -57,7 +57,7 @@ An export reads records later than its page, so where one has gone it reads that
 
 ## What it costs, and what is left
 
-- A new departure writes one more key for each record that it names.
+- A new departure writes one more key for each record that it names. Moving 10,000 documents in one request took 0.71 s where 0.4.0's rules took 0.52 to 0.59, and with a viewer on each, 1.2 to 1.4 s against 0.9 to 1.1.
 - The records of 0.4.0 stay readable, and are never freed: nothing says what names them.
 - A departure whose lines are all lifted stays on its object, and names its records, until a later move replaces it.
 - An export, and a list of missing restrictions, still carry each departure with whole lists.
