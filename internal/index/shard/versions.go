@@ -128,6 +128,8 @@ func (s *Shard) revive(key docKey, u Update, at place) {
 // add makes a segment of arrivals, which have about so many rows. It returns how many it has taken, which is fewer
 // if their content is large.
 func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, unreadable []content.Key) {
+	s.warming.adding.Store(int64(rows))
+	defer s.warming.adding.Store(0)
 	parallel := rows >= s.tuning.parallelRows
 	catalog, vectors := catalog.NewBuilder(len(arrivals)), s.engine.NewBuilder(rows, parallel)
 	sections := s.startSections(rows)

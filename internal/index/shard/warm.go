@@ -34,6 +34,8 @@ type warming struct {
 	isOnlyForVectors atomic.Bool
 	// poured is when rows last poured in, in nanoseconds since 1970.
 	poured atomic.Int64
+	// adding is how many rows are being indexed. A large batch takes longer than pouringFor.
+	adding atomic.Int64
 }
 
 // A useHistory says how this process has been searched.
@@ -83,7 +85,7 @@ func (s *Shard) noteInflow(rows int) {
 
 // mayWarm reports whether the shard's files are warmed although no search asks for that.
 func (s *Shard) mayWarm() bool {
-	isPouring := time.Since(time.Unix(0, s.warming.poured.Load())) < pouringFor
+	isPouring := s.warming.adding.Load() >= pouringRate || time.Since(time.Unix(0, s.warming.poured.Load())) < pouringFor
 	return s.Stats().PostingsBytes >= s.tuning.warmBytes && (!isPouring || time.Since(s.LastSearched()) < keepInterval)
 }
 

@@ -72,8 +72,12 @@ func TestAColdShardSaysSoAndStillAnswers(t *testing.T) {
 	require.True(t, s.IsCold())
 	require.False(t, s.IsWarming())
 
-	t.Log("and a shard without the memory is as warm as it can get")
 	s.warming.poured.Store(0)
+	s.warming.adding.Store(pouringRate)
+	require.False(t, s.IsWarming(), "nor between the ends of two long batches")
+	s.warming.adding.Store(0)
+
+	t.Log("and a shard without the memory is as warm as it can get")
 	s.warmFor(false, false, func() int { return 0 })
 	require.False(t, s.IsCold())
 	require.Zero(t, s.copiedBytes())
