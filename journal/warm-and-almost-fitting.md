@@ -17,6 +17,9 @@ Until the upgrade is finalized, a node still refuses after a restart, since an o
 
 With 300,000 chunks of 1 KB, the first 5 s at 100 searches a second cost the index 1.8 s of CPU before, and 1.0 s after. Later ones cost 0.9 s.
 
+A healthy cluster showed no change beyond the noise of a shared machine. With 200,000 typed chunks at 200 searches a second, the index took 2.0 to 2.4 ms a search before, and 2.0 to 2.6 after.
+The load was merged after 24 to 33 s before, and 26 to 31 after, warming included.
+
 **Left as it is.** A merge's result is installed cold, and not warmed first: at full size the memory for its copy is free only once its inputs have gone.
 `picket status --wait` can pass in the second after a load's last put, before the node counts as warming.
 

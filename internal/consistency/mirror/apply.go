@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -221,7 +222,7 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 	earlier := binary.LittleEndian.Uint64(d.content[:])
 	r.Relabellings.noteVersion(name, &v, earlier != v.Content, s.applying)
 	if earlier != 0 && earlier != v.Content && v.TextSince == 0 {
-		r.resaves.note(keys.HashBytes(name))
+		r.resaves.note(keys.HashBytes(name), time.Now())
 	}
 	binary.LittleEndian.PutUint64(d.content[:], v.Content)
 	r.note(name, v.RetractedChunks, title, keys.LabelUnchecked(string(name), &v), v.PresentIds)

@@ -1,33 +1,47 @@
 package mirror
 
-import "larkmoor.example/picket/internal/schema/keys"
+import (
+	"time"
 
-// resaves has the documents of one partition whose text was last replaced, the latest first. In all partitions that is some
-// thousands, or about twenty seconds' worth on a busy cluster. It is only a hint, and is not saved.
-type resaves [4]struct {
-	doc uint64
-	// isAgain says that it was among them already.
-	isAgain bool
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+// A document is often saved once its text has been replaced so many times in a row, each within resaveGap of the last. Shards may
+// then never have its latest version. With longer gaps it is merely late, which is no reason to spend a search's time.
+const oftenSaves, resaveGap = 4, 2 * time.Second
+
+// resaves has the documents of one partition whose text was last replaced, the latest first. It is only a hint, and is not saved.
+type resaves [4]resave
+
+type resave struct {
+	doc   uint64
+	at    time.Time
+	inRow int
 }
 
-func (r *resaves) note(doc uint64) {
+func (r *resaves) note(doc uint64, now time.Time) {
 	at := 0
 	for at < len(r)-1 && r[at].doc != doc {
 		at++
 	}
-	isAgain := r[at].doc == doc
+	next := resave{doc: doc, at: now, inRow: 1}
+	if last := r[at]; last.doc == doc && now.Sub(last.at) < resaveGap {
+		next.inRow += last.inRow
+	}
 	copy(r[1:at+1], r[:at])
-	r[0].doc, r[0].isAgain = doc, isAgain
+	r[0] = next
 }
 
-// IsOftenSaved reports whether a document's text has lately been replaced more than once.
-func (s *Snapshot) IsOftenSaved(doc string) bool {
-	r := &s.state.retractions[s.state.documents.number(s.state.documents.hash([]byte(doc)))]
-	hash := keys.Hash(doc)
-	for _, one := range r.resaves {
-		if one.doc == hash {
-			return one.isAgain
+func (r *resaves) isOften(doc uint64) bool {
+	for i := range r {
+		if r[i].doc == doc {
+			return r[i].inRow >= oftenSaves
 		}
 	}
 	return false
+}
+
+// IsOftenSaved reports whether a document's latest text came in such a row.
+func (s *Snapshot) IsOftenSaved(doc string) bool {
+	return s.state.retractions[s.state.documents.number(s.state.documents.hash([]byte(doc)))].resaves.isOften(keys.Hash(doc))
 }

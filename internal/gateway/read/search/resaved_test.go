@@ -34,7 +34,9 @@ func foundByWords(s *script, req *request) (texts []string) {
 // A diary is saved again and again, so the shards are always a version behind.
 func TestAnOftenSavedDocumentIsFoundByWhatItHasKept(t *testing.T) {
 	runScript(t, func(s *script) {
-		saveDiary(s, nil, "flood")
+		for range 3 {
+			saveDiary(s, nil, "flood")
+		}
 		saveDiary(s, nil, "flood", "secret")
 		s.catchUp()
 		saveDiary(s, nil, "roof", "flood")
@@ -50,7 +52,9 @@ func TestAnOftenSavedDocumentIsFoundByWhatItHasKept(t *testing.T) {
 
 func TestAnOftenSavedDocumentTellsNothingOfItsFormerValues(t *testing.T) {
 	runScript(t, func(s *script) {
-		saveDiary(s, nil, "flood")
+		for range 3 {
+			saveDiary(s, nil, "flood")
+		}
 		saveDiary(s, map[string]string{"handler": "Jan Kowalski"}, "flood")
 		s.catchUp()
 		saveDiary(s, map[string]string{"handler": "Eva Novak"}, "flood")
