@@ -15,6 +15,8 @@ import (
 	"github.com/emersion/go-message"
 	"github.com/emersion/go-message/mail"
 	"github.com/emersion/go-message/textproto"
+
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // extensions names the attachments that come without a name.
@@ -70,7 +72,7 @@ func (b *partBudget) readEML(data []byte, depth int) (*Message, error) {
 	if err != nil || !slices.ContainsFunc([]string{"From", "To", "Subject", "Date", "Mime-Version"}, fields.Has) {
 		return nil, errHeaders
 	}
-	top := entityOf(fields, rest)
+	top := b.entityOf(fields, rest)
 	m := b.readHeader(mail.Header{Header: top.Header})
 	if kind, _ := typeOf(top); isSealed(kind) {
 		return nil, errEncrypted
@@ -83,13 +85,35 @@ var bareParameter = regexp.MustCompile(`(?i)(;\s*(?:boundary|name|filename|chars
 
 // entityOf adds the quotes that many programs leave out, around a name with spaces or a boundary with an equals sign.
 // It leaves the body as it is encoded.
-func entityOf(fields textproto.Header, body io.Reader) *message.Entity {
+func (b *partBudget) entityOf(fields textproto.Header, body io.Reader) *message.Entity {
 	for _, name := range []string{"Content-Type", "Content-Disposition"} {
 		if _, _, err := mime.ParseMediaType(fields.Get(name)); err != nil && fields.Has(name) {
 			fields.Set(name, bareParameter.ReplaceAllString(fields.Get(name), `$1"$2"`))
 		}
 	}
+	if _, _, err := mime.ParseMediaType(fields.Get("Content-Type")); err != nil && fields.Has("Content-Type") {
+		fields.Set("Content-Type", b.either(fields.Get("Content-Type"), wellFormedType(fields.Get("Content-Type"))))
+	}
 	return &message.Entity{Header: message.Header{Header: fields}, Body: body}
+}
+
+var (
+	mediaType     = regexp.MustCompile(`^\s*(?:\([^()]*\)\s*)*"?([\w.+-]+)\s*/\s*([\w.+-]+)`)
+	typeParameter = regexp.MustCompile(`([\w-]+)\s*=\s*(?:"([^"]*)"|([^\s;"()]+))`)
+	typeComment   = regexp.MustCompile(`("[^"]*")|\([^()]*\)`)
+)
+
+// wellFormedType reads a malformed Content-Type as mail programs do: without its comments, and by the first of each parameter.
+func wellFormedType(written string) string {
+	kind := mediaType.FindStringSubmatch(written)
+	if kind == nil {
+		return written
+	}
+	parameters := map[string]string{}
+	for _, found := range slices.Backward(typeParameter.FindAllStringSubmatch(typeComment.ReplaceAllString(written, "$1"), -1)) {
+		parameters[strings.ToLower(found[1])] = found[2] + found[3]
+	}
+	return mime.FormatMediaType(kind[1]+"/"+kind[2], parameters)
 }
 
 func typeOf(part *message.Entity) (kind string, parameters map[string]string) {
@@ -140,6 +164,9 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, depth int) error
 }
 
 func (b *partBudget) readBody(m *Message, d decoded, kind string, parameters map[string]string) error {
+	if bytes.ContainsFunc(d.data, isHighControl) { // a byte of garbled text, which would be lost in a gap
+		d.data = []byte(b.either(string(d.data), fingerprint.Ungarbled(string(d.data))))
+	}
 	if d.hasFooter {
 		m.Body.Doubts = append(m.Body.Doubts, "some lines after the end of its encoded text are left out")
 	}
@@ -161,6 +188,8 @@ func isAttached(part *message.Entity) bool {
 	return strings.HasPrefix(strings.ToLower(disposition), "attachment")
 }
 
+func isHighControl(r rune) bool { return '\u0080' <= r && r <= '\u009f' }
+
 func isNotASCII(r rune) bool { return r > '~' || r == '\x1b' }
 
 // readParts reads the children of a part. Of alternatives it keeps the last that is text, and of a page's parts only the page and any files.
@@ -175,7 +204,10 @@ func (b *partBudget) readParts(m *Message, parent *message.Entity, whole string,
 		} else if err != nil {
 			return errors.New("it is damaged or cut short")
 		}
-		part := entityOf(raw.Header, raw)
+		if whole == "multipart/digest" && raw.Header.Get("Content-Type") == "" && b.mends() { // RFC 2046, 5.1.5
+			raw.Header.Set("Content-Type", "message/rfc822")
+		}
+		part := b.entityOf(raw.Header, raw)
 		id, start := strings.Trim(part.Header.Get("Content-Id"), "<> "), strings.Trim(parameters["start"], "<> ")
 		isResource := whole == "multipart/related" && id != "" && id != start && (start != "" || !isFirst)
 		if whole != "multipart/alternative" && !isResource {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/ingest/textfile"
 	"larkmoor.example/picket/internal/ingest/tree"
@@ -135,7 +136,9 @@ func (l *loader) putByKind(ctx context.Context, entries []entry) (err error) {
 		if n < 0 {
 			n = len(entries)
 		}
-		err, entries = cmp.Or(err, l.put(ctx, entries[:n], kind)), entries[n:]
+		// A short document may take over all the marks of a long one.
+		failure := refusal.InHalves(entries[:n], func(some []entry) error { return l.put(ctx, some, kind) })
+		err, entries = cmp.Or(err, failure), entries[n:]
 	}
 	return err
 }
@@ -223,6 +226,7 @@ func (l *loader) isAsChecked(ordinal int, doc *picketv1.Document) bool {
 
 // put sends documents as a load, so the cluster skips those that are unchanged and holds back what is restricted.
 func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return l.done[e.ordinal] }) // before another part was refused
 	if len(entries) == 0 {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/age"
 	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/feedmoves"
@@ -132,16 +133,23 @@ func (l *loader) saveRoots(ctx context.Context, plan *tree.Plan) error {
 
 // withdraw records the transfers first, since no later run could find those of a file that is withdrawn.
 func (l *loader) withdraw(ctx context.Context, plan *tree.Plan) error {
-	var requests []*picketv1.WithdrawFilesRequest
+	send := func(req *picketv1.WithdrawFilesRequest) error {
+		req.RequestId = rand.Text()
+		_, err := patiently(ctx, l.cluster.WithdrawFiles, req)
+		l.noteWrite(err)
+		return err
+	}
 	for _, transfers := range inBatches(plan.Transfers) {
-		requests = append(requests, &picketv1.WithdrawFilesRequest{Transfers: transfers, RequestId: rand.Text()})
+		err := refusal.InHalves(transfers, func(some []*picketv1.Transfer) error { return send(&picketv1.WithdrawFilesRequest{Transfers: some}) })
+		if err != nil {
+			return err
+		}
 	}
 	for files := range slices.Chunk(plan.Withdrawals, batchItems) {
-		requests = append(requests, &picketv1.WithdrawFilesRequest{Files: files, RequestId: rand.Text()})
-	}
-	for _, req := range requests {
-		_, err := patiently(ctx, l.cluster.WithdrawFiles, req)
-		if l.noteWrite(err); err != nil {
+		err := refusal.InHalves(files, func(some []*picketv1.WithdrawFilesRequest_File) error {
+			return send(&picketv1.WithdrawFilesRequest{Files: some})
+		})
+		if err != nil {
 			return err
 		}
 	}

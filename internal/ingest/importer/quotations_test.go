@@ -115,7 +115,7 @@ func TestRetractedTextIsHeldBackAsATitleOrAnAttachmentsName(t *testing.T) {
 // A message is retracted whole, by this release or by one that marked no subjects. Its replies repeat the subject.
 func TestRepliesDoNotServeTheSubjectOfARetractedMessage(t *testing.T) {
 	const body = "Please put this on the file of the van claim, and tell nobody else."
-	for _, subject := range []string{"Mr Dunwoody has been diagnosed with schizophrenia", "Roe has schizophrenia too"} {
+	for _, subject := range []string{"Mr Dunwoody has been diagnosed with schizophrenia", "Roe has schizophrenia too", "Dunwoody schizophrenia"} {
 		for _, isEarlier := range []bool{false, true} {
 			t.Run(fmt.Sprint(subject, isEarlier), func(t *testing.T) {
 				s := newSite(t)
@@ -395,5 +395,52 @@ func TestCopiesThatGoMakeNoForm(t *testing.T) {
 		s.writeText("share/new/letter.txt", prose("own")+"\n\nWe hear that "+secret)
 		s.load("share")
 		require.NotContains(t, s.shown("share/new/letter.txt"), secret)
+	}
+}
+
+// A message is retracted whose subject says it all in few words. Some stock is declared, as in any firm.
+func TestAShortRetractedSubjectIsHeldBackWhereverItIsASubject(t *testing.T) {
+	for _, subject := range []string{"Novakovic HIV positive", "Roe has HIV", "Claim Novakovic: HIV found, do not pay"} {
+		s := newSite(t)
+		s.mail("share/1.eml", subject, "", "Please read this today.")
+		s.mail("share/lunch.eml", "Lunch", "", "The canteen is shut.")
+		s.load("share")
+		require.NoError(t, s.Retract("share/1.eml"))
+		require.NoError(t, s.Retract("share/lunch.eml"))
+		stock := &picketv1.Stock{Traces: traces.OfText([]*picketv1.Chunk{{Text: mailFooter}}).All.Numbers()}
+		_, err := s.AnswerQuestion(t.Context(), &picketv1.AnswerQuestionRequest{Verdict: picketv1.Verdict_VERDICT_RELEASE, Declared: stock})
+		require.NoError(t, err)
+
+		s.mail("share/reply.eml", "RE: "+subject, "", "Noted, thanks.")
+		s.mail("share/forward.eml", "Question", "", "Noted, thanks.\n\n-----Original Message-----\nFrom: Ben\nSubject: "+subject+"\n")
+		s.mail("share/german.eml", "Frage", "", "Noted, thanks.\n\n> Von: Ben\n> Betreff: AW: "+subject+"\n> An: Ana\n")
+		s.mailWithFile("share/attached.eml", "Noted, thanks.", "a.eml", "From: ben@example.com\nSubject: RE: "+subject+"\n\nI see.")
+		s.mail("share/other.eml", "RE: Lunch", "", "Shall we have lunch?")
+		s.load("share")
+		require.Equal(t, "RE: Lunch", s.live()["share/other.eml"].GetContent().GetTitle())
+		require.Empty(t, s.giversOf("doc:share/other.eml"))
+		for _, id := range []string{"share/reply.eml", "share/forward.eml", "share/german.eml", "share/attached.eml"} {
+			require.NotContains(t, s.shown(id), "HIV", id)
+			require.Contains(t, s.shown(id), "Noted, thanks.")
+			s.requireOnlyAsked(s.nightOf("share"), func(id string) bool { return strings.Contains(s.shown(id), "HIV") }, id)
+		}
+	}
+}
+
+func TestRetractedTextIsKnownThoughGarblingHasLostAByte(t *testing.T) {
+	const secret = "The claimant Álvarez called it “an accident” but he set the fire himself."
+	for _, garbled := range []string{"Ã\u0081 â€œ â€\u009d", "Á â€œ â€", "Á â€œ â€?", "Ã\u0081 â\u0080\u009c â\u0080\u009d", "Á Ã¢â‚¬Å“ Ã¢â‚¬Â\u009d"} {
+		s, signs := newSite(t), strings.Split(garbled, " ")
+		s.mail("share/1.eml", "Fire", "", secret)
+		s.load("share")
+		require.NoError(t, s.Retract("share/1.eml"))
+		quoted := strings.NewReplacer("Á", signs[0], "“", signs[1], "”", signs[2]).Replace(secret)
+		s.mail("share/2.eml", "RE: Fire", "", "Thank you.\n\n> "+quoted)
+		s.writeText("share/3.html", "<meta charset=utf-8><p>Thank you.<p>"+quoted)
+		s.load("share")
+		for _, id := range []string{"share/2.eml", "share/3.html"} {
+			require.Contains(t, s.shown(id), "Thank you.")
+			require.NotContains(t, s.shown(id), "himself", "%s, %q", id, garbled)
+		}
 	}
 }

@@ -25,10 +25,18 @@ func TestAMessageIsReadAsMailProgramsShowIt(t *testing.T) {
 		return mixed("Content-Type: text/plain; charset=us-ascii; name="+name+"\nContent-Transfer-Encoding: base64", base64.StdEncoding.EncodeToString([]byte(data)))
 	}
 	const inner, innerText = "From: b@example.com\nBcc: SECRET@example.com\n\nIt leaks.", "See this.\n\nMessage from b@example.com\n\nIt leaks."
+	twins := func(kind string) string {
+		return "Content-Type: multipart/alternative; boundary=c\n\n--c\n\nSECRET\n--c\nContent-Type: " + kind + "\n\n<p>\xc4\xe0<p hidden>SECRET\n--c--\n"
+	}
 	for name, c := range map[string]struct {
 		rest, want string
 		isDoubted  bool
 	}{
+		"a digest":                  {rest: strings.Replace(mixed("X: y", inner), "mixed; boundary=b\n\n--b\n", "digest; boundary=b\n\n--b\nContent-Type: text/plain\n", 1), want: innerText},
+		"a repeated parameter":      {rest: twins("text/html; charset=windows-1251; charset=UTF8"), want: "Да"},
+		"a comment in a type":       {rest: twins("text/html (rich; charset=x); charset=\"windows-1251\""), want: "Да"},
+		"a broken parameter":        {rest: twins("TEXT/HTML; charset=windows-1251; ;format"), want: "Да"},
+		"garbled, with controls":    {rest: typed("text/plain; charset=utf-8", "8bit", "Ð²Ñ\u0081Ñ\u008f"), want: "вся"},
 		"attached, with returns":    {rest: saved(strings.ReplaceAll(inner, "\n", "\r")), want: innerText},
 		"attached, and binary":      {rest: saved(strings.ReplaceAll("Content-Transfer-Encoding: binary\n"+inner, "\n", "\r")), want: innerText},
 		"attached, with a mark":     {rest: saved("\ufeff" + inner), want: innerText},
@@ -65,6 +73,13 @@ func TestAMessageIsReadAsMailProgramsShowIt(t *testing.T) {
 	require.ErrorContains(t, err, "damaged")
 	_, err = readBytes(t, "a.eml", []byte("Subject: S\n"+typed("text/plain", "base64", "SXQgbGVha3Mu\nSXQgbG")))
 	require.ErrorContains(t, err, "cut short")
+}
+
+func TestADigestKeepsTheWordingByWhichItsRetractedTextIsKnown(t *testing.T) {
+	got, err := readBytes(t, "a.eml", []byte("Subject: S\nContent-Type: multipart/digest; boundary=b\n\n--b\n\nSubject: Arson\n\nIt=20burnt.\n--b--\n"))
+	require.NoError(t, err)
+	require.Contains(t, textOf(got), "Message about Arson")
+	require.Contains(t, got.Document.GetEarlierReading().String(), "Subject: Arson")
 }
 
 func TestTheHeadersOfAMessage(t *testing.T) {

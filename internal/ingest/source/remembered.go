@@ -10,6 +10,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/extract"
 	"larkmoor.example/picket/internal/ingest/memo"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // mostRemembered is how much text a run keeps in memory between its readings of its files.
@@ -55,6 +56,20 @@ type storedOutcome struct {
 	Document []byte   `json:",omitempty"`
 	Doubts   []string `json:",omitempty"`
 	Verdict
+	// Edition is that of the readers that made it.
+	Edition int `json:",omitempty"`
+}
+
+// readersEdition counts the releases that have read workbooks, slides and messages anew. A conversion is kept for every build, but
+// only as it was read, so those are converted again. The others aren't: OCR takes long, and may give other text.
+const readersEdition = 1
+
+func isReadAnew(doc *picketv1.Document) bool {
+	return len(fingerprint.Envelopes(doc)) > 0 || slices.ContainsFunc(doc.GetChunks(), func(c *picketv1.Chunk) bool {
+		_, isSheet := c.GetMetadata()["sheet"]
+		_, isSlide := c.GetMetadata()["slide"]
+		return isSheet || isSlide
+	})
 }
 
 // remember calls read once for each key, as far as memory and the store hold what it returned.
@@ -85,7 +100,7 @@ func (r *Reader) remember(store memo.Store, key memo.Key, read func() (Content, 
 
 func (o outcome) encode() []byte {
 	doc, _ := o.Document.MarshalVT() // these types always encode
-	encoded, _ := json.Marshal(storedOutcome{doc, o.Doubts, VerdictOf(o.err)})
+	encoded, _ := json.Marshal(storedOutcome{doc, o.Doubts, VerdictOf(o.err), readersEdition})
 	return encoded
 }
 
@@ -98,5 +113,6 @@ func decodeOutcome(encoded []byte) (o outcome, ok bool) {
 		return o, true
 	}
 	o.Document = &picketv1.Document{}
-	return o, o.Document.UnmarshalVT(stored.Document) == nil
+	err := o.Document.UnmarshalVT(stored.Document)
+	return o, err == nil && (stored.Edition >= readersEdition || !isReadAnew(o.Document))
 }

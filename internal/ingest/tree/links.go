@@ -101,18 +101,40 @@ const (
 	mostGivers = 16
 	// mostListed bounds the givers that are sought for a file that waits. Those of a whole share would be too many to answer.
 	mostListed = 1000
+	// mostListedByTrace bounds them for one trace. The others are sought once those are answered, and stock answers all.
+	mostListedByTrace = 2 * mostGivers
 )
 
 // mustWait reports whether a file has too many restricted givers to be loaded. Those that it is known to come from don't count.
 func (m *matcher) mustWait(id string) bool {
 	givers := 0
 	for _, l := range m.linksTo[id] {
-		isKept := m.Verdicts[Move{"doc:" + l.From, "doc:" + id}] == picketv1.Verdict_VERDICT_KEEP
-		if l.counts && !l.isSure && !l.is(succeeds) && !isKept {
+		if m.isUnanswered(l) {
 			givers++
 		}
 	}
-	return givers > mostGivers && m.hasText(id)
+	return (givers > mostGivers || m.cutShort[id]) && m.hasText(id)
+}
+
+// isUnanswered reports whether a link, which may be nil, is among those that make a file wait.
+func (m *matcher) isUnanswered(l *link) bool {
+	return l != nil && l.counts && !l.isSure && !l.is(succeeds) && m.Verdicts[Move{"doc:" + l.From, "doc:" + l.To}] != picketv1.Verdict_VERDICT_KEEP
+}
+
+// linkEach links a file to some holders of a trace, until so many restrict it that it must wait anyway. Otherwise each of
+// a thousand replies would be linked to each of a thousand retracted form letters. A holder that may only relay doesn't count.
+func (m *matcher) linkEach(holders []string, t traceset.Trace, to string, linkOne func(from string)) {
+	givers := 0
+	for _, from := range holders {
+		if givers > mostListedByTrace {
+			m.cutShort[to] = true
+			return
+		}
+		linkOne(from)
+		if m.isUnanswered(m.linked[Move{from, to}]) && !m.mayRelay(from, t, to) {
+			givers++
+		}
+	}
 }
 
 // isExact reports whether a document's very text has left its place, and is at a vacant id. Only such a move may grant.

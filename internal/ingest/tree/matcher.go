@@ -38,6 +38,8 @@ type matcher struct {
 	links              []*link
 	linked             map[Move]*link
 	linksFrom, linksTo map[string][]*link
+	// cutShort has the files whose givers weren't all sought, and which therefore wait.
+	cutShort map[string]bool
 	// movedTo is the first file that succeeds each stored document in this import.
 	movedTo map[string]string
 	// unread is the documents of whose traces only some are known, since their shards are down.
@@ -65,7 +67,7 @@ func (t *Tree) newMatcher(ctx context.Context, c Circumstances) *matcher {
 		Tree: t, Circumstances: c, facts: newFacts(ctx, t), lost: map[string]traceset.Set{},
 		linked: map[Move]*link{}, linksFrom: map[string][]*link{}, linksTo: map[string][]*link{}, movedTo: map[string]string{},
 		transfers: map[string]map[traceset.Trace][]*picketv1.Transfer{}, outside: map[string]*outsideFile{},
-		vanishedElsewhere: map[string]bool{}, histories: map[string]age.History{},
+		vanishedElsewhere: map[string]bool{}, histories: map[string]age.History{}, cutShort: map[string]bool{},
 	}
 }
 

@@ -36,7 +36,7 @@ func (m *matcher) findMissing() {
 			if _, known := byTrace[t]; !known {
 				byTrace[t] = m.missingHolders(t)
 			}
-			if len(byTrace[t]) > 0 {
+			if n := len(byTrace[t]); n > 0 && (n <= mostListedByTrace || !m.cutShort[to]) {
 				candidates = append(candidates, m.suspectsBy(t, byTrace[t], to)...)
 			}
 		}

@@ -66,7 +66,7 @@ func (m *matcher) isServedAnywhere(match fingerprint.Match) bool {
 
 // isOnlyRetracted reports whether a match is a whole sentence, cell or subject that no file serves.
 func (m *matcher) isOnlyRetracted(match fingerprint.Match) bool {
-	return !m.isServedAnywhere(match) && (len(m.whereabouts[traces.OfFolded(match.Folded)].retractors) > 0 || match.IsSubject)
+	return !m.isServedAnywhere(match) && (len(m.whereabouts[traces.OfFolded(match.Folded)].retractors) > 0 || match.IsAnySubject())
 }
 
 // settledFor returns the documents whose marks a file has or gets anyway, or that a person has freed it from.
@@ -117,7 +117,7 @@ func (m *matcher) quotationsOf(id string) (found []quotation) {
 // passage of its owner, or be a sentence or cell of the file, or be a sentence that ends one of the file's.
 func (m *matcher) isTelling(match fingerprint.Match, id string, isBesideLong bool) bool {
 	t := traces.OfFolded(match.Folded)
-	standsAlone := match.IsBounded || match.IsSubject || m.files[id].text.All.Has(t) || match.IsSentence() && match.EndsSentence
+	standsAlone := match.IsBounded || match.IsAnySubject() || m.files[id].text.All.Has(t) || match.IsSentence() && match.EndsSentence
 	return isBesideLong && !m.isServedAnywhere(match) || standsAlone && (m.isOnlyRetracted(match) || m.isRetractedFromMissing(t))
 }
 

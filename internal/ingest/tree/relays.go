@@ -66,17 +66,32 @@ func (m *matcher) soleSource(t traceset.Trace) string {
 	case w.source != nil:
 		return *w.source
 	}
-	isTaker := map[string]bool{}
-	for _, id := range w.keepers {
-		for _, place := range m.familyOf(id) {
-			for _, transfer := range m.transfersOf(place, t) {
-				isTaker[m.lastPlaceOf(transfer.GetTo())] = true
-			}
-		}
-	}
+	isTaker := m.takersAmongKeepers(t)
 	sources := slices.DeleteFunc(slices.Clone(w.keepers), func(id string) bool { return isTaker[id] || !m.restrictsText(id) })
 	if w.source = new(""); len(sources) == 1 {
 		w.source = &sources[0]
 	}
 	return *w.source
+}
+
+// takersAmongKeepers has the files that got a trace from one of its keepers.
+func (m *matcher) takersAmongKeepers(t traceset.Trace) map[string]bool {
+	w := m.whereabouts[t]
+	if w.takers != nil {
+		return w.takers
+	}
+	w.takers = map[string]bool{}
+	for _, id := range w.keepers {
+		for _, place := range m.familyOf(id) {
+			for _, transfer := range m.transfersOf(place, t) {
+				w.takers[m.lastPlaceOf(transfer.GetTo())] = true
+			}
+		}
+	}
+	return w.takers
+}
+
+// mayRelay reports whether passOverRelays may yet take back a link.
+func (m *matcher) mayRelay(from string, t traceset.Trace, to string) bool {
+	return m.linked[Move{from, to}].bond == quotes && isServed(m.stored[from]) && !m.expiresSooner(from, to) && m.takersAmongKeepers(t)[from]
 }

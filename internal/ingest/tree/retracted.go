@@ -176,6 +176,6 @@ func withoutPassages(matches []fingerprint.Match, spared traceset.Set) []fingerp
 			}
 			rest = bytes.ReplaceAll(rest, text, nil)
 		}
-		return len(rest) < markset.ShortSentence
+		return len(rest) < min(len(match.Folded), markset.ShortSentence)
 	})
 }

@@ -83,7 +83,9 @@ func (m *matcher) followGained(to string) {
 			return
 		}
 	}
-	m.passOverRelays(to)
+	if !m.cutShort[to] {
+		m.passOverRelays(to)
+	}
 }
 
 // predecessorsOf returns the documents that a file has taken over from. One that is deleted and comes back is its own.
@@ -202,11 +204,11 @@ func (m *matcher) linkHolders(t traceset.Trace, to string, siblings []string, is
 		givers = w.keepers // the others are linked
 	}
 	m.readAccess(givers)
-	for _, from := range givers {
+	m.linkEach(givers, t, to, func(from string) {
 		if from != to && !slices.Contains(siblings, from) {
 			m.linkKeeper(from, t, to, isOpen, isSole)
 		}
-	}
+	})
 }
 
 func (m *matcher) anyMayRestrict(ids []string, to string) bool {
@@ -218,15 +220,15 @@ func (m *matcher) linkLosers(losers []string, t traceset.Trace, to string) {
 	if len(losers) > manyFiles {
 		m.readAccess(losers)
 	}
-	for _, from := range losers {
+	m.linkEach(losers, t, to, func(from string) {
 		isRetracted := m.whereabouts[t].retractors[from]
 		if m.isForm(t, to) && areMessages(from, to) {
-			continue
+			return
 		}
 		if from != to && (len(losers) <= manyFiles || isRetracted || m.mayRestrict(from, to)) {
 			m.suspect(from, to, moved, picketv1.Suspicion_REASON_MOVED_TEXT, t).count(isRetracted || m.isStricter(from, to))
 		}
-	}
+	})
 }
 
 // linkKeeper links a file to one that still has a trace, if that has something to pass on.

@@ -25,8 +25,9 @@ type whereabouts struct {
 	active  *[]Holder
 	// onlyMessagesLose is what areLosersMessages has found.
 	onlyMessagesLose *bool
-	// source is what soleSource has found.
+	// source and takers are what soleSource and takersAmongKeepers have found.
 	source *string
+	takers map[string]bool
 	// isForm is what the method of that name has found for the file lastAsked.
 	lastAsked string
 	isForm    bool
@@ -184,7 +185,7 @@ func (m *matcher) checkOutside(t traceset.Trace) {
 	if w.isChecked {
 		return
 	}
-	w.isChecked, w.onlyMessagesLose = true, nil
+	w.isChecked, w.onlyMessagesLose, w.takers = true, nil, nil
 	isCommon := m.isCommonInShares(t)
 	w.keepers = slices.DeleteFunc(w.keepers, func(id string) bool {
 		if m.isCovered(id) || m.isRenamed(id) || isCommon && m.isConnected(id) {

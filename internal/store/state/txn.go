@@ -197,7 +197,7 @@ func (t *txn) write(key, value []byte, exists bool) error {
 		return err
 	}
 	if t.size += len(key) + len(value) + len(s.value); t.size > maxChange {
-		return refusal.Invalid("the write would change more than %d MiB of records: send it in smaller parts", maxChange>>20)
+		return refusal.ChangesTooMuch(maxChange)
 	}
 	t.ops = append(t.ops, &wire.Op{Key: bytes.Clone(key), Value: value, Deleted: !exists, Existed: s.exists, Old: s.value})
 	if !s.dirty {

@@ -27,13 +27,18 @@ func subjectIn(text string) string {
 	return ""
 }
 
-// markSubject marks a subject and its sentences. Few words name a matter, and say nothing of it.
+// markSubject marks a subject, and those of its sentences that are statements. One short word, such as "Lunch", says nothing.
 func markSubject(subject string) (marks []mark) {
 	if subject == "" {
 		return nil
 	}
 	subject = replyLabels.ReplaceAllString(subject, "")
-	for _, part := range slices.AppendSeq([]string{subject}, sureSentences(subject)) {
+	const fewestLetters = 6
+	whole := markPassage(subject, markset.Sentence)
+	if whole.Length() >= markset.ShortSentence || whole.Length() >= fewestLetters && markset.CountWords(subject) > 1 {
+		marks = append(marks, whole)
+	}
+	for part := range sureSentences(subject) {
 		if m := markPassage(part, markset.Sentence); m.Length() >= markset.ShortSentence && markset.CountWords(part) >= markset.StatementWords {
 			marks = append(marks, m)
 		}
@@ -64,14 +69,43 @@ func SubjectOf(doc *picketv1.Document) Subject {
 // SubjectIn takes one of a document's Envelopes.
 func SubjectIn(envelope *picketv1.Chunk) Subject { return subjectOf(subjectIn(envelope.GetText())) }
 
-// isSetApartIn reports whether only labels and tags stand around some folded text in a title, whichever program has added those.
-func isSetApartIn(title string, text []byte) bool {
-	bounds := []int{0}
-	var all []byte
+// foldWithBounds folds a title, and returns where its labels and tags may begin and end, whichever program has added those.
+func foldWithBounds(title string) (all []byte, bounds []int) {
+	bounds = []int{0}
 	for piece := range strings.FieldsFuncSeq(title, func(r rune) bool { return strings.ContainsRune(":：[]()<>{}*|#-–—\"“”", r) }) {
 		all = append(all, fold(piece)...)
 		bounds = append(bounds, len(all))
 	}
+	return all, slices.Compact(bounds)
+}
+
+// quotedSubjects returns the short texts that may be the subjects which a document names: in an envelope, or after the label
+// of a line, in whatever language a mail program has written its header.
+func quotedSubjects(doc *picketv1.Document) map[string]bool {
+	const longestLabel = 40
+	found := map[string]bool{}
+	add := func(subject string) {
+		all, bounds := foldWithBounds(subject)
+		for i, start := range bounds {
+			for j := i + 1; j < len(bounds) && bounds[j]-start < phraseSize; j++ {
+				found[string(all[start:bounds[j]])] = true
+			}
+		}
+	}
+	for _, chunk := range doc.GetChunks() {
+		add(subjectIn(chunk.GetText()))
+		for line := range strings.Lines(chunk.GetText()) {
+			if colon := strings.IndexAny(line, ":："); colon > 0 && colon < longestLabel {
+				add(line[colon:])
+			}
+		}
+	}
+	return found
+}
+
+// isSetApartIn reports whether only labels and tags stand around some folded text in a title.
+func isSetApartIn(title string, text []byte) bool {
+	all, bounds := foldWithBounds(title)
 	return slices.ContainsFunc(bounds, func(start int) bool {
 		return bytes.HasPrefix(all[start:], text) && slices.Contains(bounds, start+len(text))
 	})

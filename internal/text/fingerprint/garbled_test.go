@@ -9,8 +9,8 @@ import (
 
 // Each round takes one character off this text, so unbounded rounds would be quadratic.
 func TestTextIsUngarbledOnlySoManyTimes(t *testing.T) {
-	require.Equal(t, "Ã", ungarbled("Ã"+strings.Repeat("ƒ", 8)))
-	require.Equal(t, "Ãƒ", ungarbled("Ã"+strings.Repeat("ƒ", 9)))
+	require.Equal(t, "Ã", Ungarbled("Ã"+strings.Repeat("ƒ", 8)))
+	require.Equal(t, "Ãƒ", Ungarbled("Ã"+strings.Repeat("ƒ", 9)))
 }
 
 func TestASentenceThatIsCutOffIsFoundThoughItTouchesTheWordBefore(t *testing.T) {

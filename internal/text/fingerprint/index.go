@@ -40,6 +40,8 @@ type Match struct {
 	EndsSentence, IsBounded bool
 	// IsSubject says that the document is a message, whose subject is the text with any labels and tags.
 	IsSubject bool
+	// IsQuotedSubject says that the text is short, and stands as a subject does in a quoted header or an attached message.
+	IsQuotedSubject bool
 	// opensLikeSentence says that its first word may be a sentence's.
 	opensLikeSentence bool
 }
@@ -50,10 +52,14 @@ func (m Match) IsShort() bool { return len(m.Folded) < phraseSize }
 // IsSentence reports whether the text was a finished sentence where it was retracted, or a message's subject.
 func (m Match) IsSentence() bool { return m.Mark.Kind() == markset.Sentence }
 
+// IsAnySubject reports whether the text is the document's own subject, or one that it quotes.
+func (m Match) IsAnySubject() bool { return m.IsSubject || m.IsQuotedSubject }
+
 // NewIndex leaves out the marks that the sets have from quotations, since the text's first owner has them too.
 func NewIndex(sets []Marks) *Index {
 	return newIndex(sets, func(m mark) bool {
-		return !isQuoted(m) && m.Length() >= markset.ShortSentence && (m.Kind() != markset.Clause || m.Length() >= phraseSize)
+		isLongEnough := m.Length() >= markset.ShortSentence || m.Kind() == markset.Sentence // only a subject is a shorter one
+		return !isQuoted(m) && isLongEnough && (m.Kind() != markset.Clause || m.Length() >= phraseSize)
 	})
 }
 
@@ -157,11 +163,17 @@ func (x *Index) Find(doc *picketv1.Document) (matches []Match, complete bool) {
 	})
 	matches = slices.DeleteFunc(matches, func(m Match) bool { return !x.certainties[x.wanted.placeOf(m.Mark)].admits(m) })
 	isMessage := len(matches) > 0 && len(SubjectOf(doc).Folded) > 0
+	var quoted map[string]bool
+	if slices.ContainsFunc(matches, func(m Match) bool { return m.IsSentence() && m.IsShort() }) {
+		quoted = quotedSubjects(doc)
+	}
 	for i, m := range matches {
+		matches[i].IsQuotedSubject = m.IsSentence() && quoted[string(m.Folded)]
 		matches[i].IsSubject = isMessage && m.IsSentence() && isSetApartIn(doc.GetTitle(), m.Folded)
 		matches[i].Owner = int(x.owners[x.wanted.placeOf(m.Mark)])
 	}
-	return matches, f.left >= 0
+	isChance := func(m Match) bool { return len(m.Folded) < markset.ShortSentence && !m.IsAnySubject() }
+	return slices.DeleteFunc(matches, isChance), f.left >= 0
 }
 
 // Has reports whether the set would find a match's text.

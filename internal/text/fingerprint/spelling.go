@@ -18,7 +18,7 @@ import (
 
 // spellings returns the readings of some chunks that differ from them.
 func spellings(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
-	if mended, changed := rewritten(chunks, ungarbled); changed {
+	if mended, changed := rewritten(chunks, func(text string) string { return withLostBytesGuessed(Ungarbled(text)) }); changed {
 		chunks, others = mended, append(others, mended)
 	}
 	others = append(others, respellings(chunks)...)
@@ -105,8 +105,23 @@ func isWideCurrency(r rune) bool { return r >= utf8.RuneSelf && unicode.Is(unico
 // mostGarblings is twice as many as real text has had. Each takes a pass over the text.
 const mostGarblings = 8
 
-// ungarbled undoes each reading of UTF-8 as Windows-1252 or Latin-1.
-func ungarbled(text string) string {
+// lostBytes are what is left of a garbled character when one of its bytes was misread as a control character, which a mail
+// program has dropped or a reader has put its gap for.
+var lostBytes = strings.NewReplacer(
+	"â€Â[…]", "”", "â€[…]", "”", "â€\ufffd", "”", "â€?", "”", "â€Â", "”", "â€", "”",
+	"â[…]¬", "€", "â[…]¢", "™", "â[…]¦", "…", "â[…]", "’",
+	"Ã[…]", "\ufffd", "Ä[…]", "\ufffd", "Å[…]", "\ufffd",
+)
+
+func withLostBytesGuessed(text string) string {
+	if !strings.Contains(text, "\xc3") {
+		return text
+	}
+	return lostBytes.Replace(text)
+}
+
+// Ungarbled undoes each reading of UTF-8 as Windows-1252 or Latin-1.
+func Ungarbled(text string) string {
 	for range mostGarblings {
 		if !strings.Contains(text, "\xc3") { // which begins the first of the characters that any one becomes
 			break

@@ -30,6 +30,9 @@ type queue struct {
 	// byHop has the entries that have come over each hop, and hopsInto those hops by their takers.
 	byHop    map[provisional.Hop][]entry
 	hopsInto map[string][]provisional.Hop
+	// pathsByHop has the paths with each hop, and reaching what hopsFrom has found, by holder and question.
+	pathsByHop map[provisional.Hop][]entryPath
+	reaching   map[string]map[string][]provisional.Hop
 	// grewAt says when each hop last gained evidence, for those whose suspicions have been read.
 	grewAt map[provisional.Hop]int64
 }

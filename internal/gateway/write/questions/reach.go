@@ -23,15 +23,31 @@ func rowOf(held *picketv1.HeldItem) row {
 	return row{held.Suspicion.Giver, held.Suspicion.Taker, held.Object}
 }
 
+// An entryPath is one way by which an entry has come.
+type entryPath struct {
+	entry *entry
+	hops  []provisional.Hop
+}
+
 // indexHops must follow the last change to the entries.
 func (q *queue) indexHops() {
 	q.byHop, q.hopsInto = map[provisional.Hop][]entry{}, map[string][]provisional.Hop{}
-	for _, e := range q.entries {
+	q.pathsByHop, q.reaching = map[provisional.Hop][]entryPath{}, map[string]map[string][]provisional.Hop{}
+	for i, e := range q.entries {
 		for _, hop := range e.hops() {
 			if len(q.byHop[hop]) == 0 {
 				q.hopsInto[hop.Taker] = append(q.hopsInto[hop.Taker], hop)
 			}
 			q.byHop[hop] = append(q.byHop[hop], e)
+		}
+		for _, stored := range e.Paths {
+			path := make([]provisional.Hop, len(stored.Hops))
+			for j, hop := range stored.Hops {
+				path[j] = provisional.HopOf(hop)
+			}
+			for _, hop := range path {
+				q.pathsByHop[hop] = append(q.pathsByHop[hop], entryPath{&q.entries[i], path})
+			}
 		}
 	}
 }
@@ -40,15 +56,9 @@ func (q *queue) indexHops() {
 func (q *queue) pathsOver(hops []provisional.Hop) iter.Seq2[entry, []provisional.Hop] {
 	return func(yield func(entry, []provisional.Hop) bool) {
 		for _, hop := range hops {
-			for _, e := range q.byHop[hop] {
-				for _, stored := range e.Paths {
-					path := make([]provisional.Hop, len(stored.Hops))
-					for i, h := range stored.Hops {
-						path[i] = provisional.HopOf(h)
-					}
-					if slices.Contains(path, hop) && !yield(e, path) {
-						return
-					}
+			for _, path := range q.pathsByHop[hop] {
+				if !yield(*path.entry, path.hops) {
+					return
 				}
 			}
 		}
@@ -88,20 +98,32 @@ func (q *queue) hopsTo(holder string) (hops []provisional.Hop) {
 }
 
 // hopsFrom returns those by which one question reaches a holder. Earlier hops also lead to other holders, so the one that
-// counts in each path is the first to reach this one.
-func (q *queue) hopsFrom(question, holder string) (hops []provisional.Hop) {
-	into := q.hopsTo(holder)
-	for _, path := range q.pathsOver(into) {
-		asked := indexOfQuestion(path, question)
-		if asked < 0 {
-			continue
-		}
-		i := slices.IndexFunc(path[asked:], func(hop provisional.Hop) bool { return slices.Contains(into, hop) })
-		if i >= 0 && !slices.Contains(hops, path[asked+i]) {
-			hops = append(hops, path[asked+i])
+// counts in each path is the first to reach this one. A holder may be in thousands of questions, so one pass serves them all.
+func (q *queue) hopsFrom(question, holder string) []provisional.Hop {
+	if known, ok := q.reaching[holder]; ok {
+		return known[question]
+	}
+	type reach struct {
+		question string
+		hop      provisional.Hop
+	}
+	ids, byQuestion, found := q.idsOf(holder), map[string][]provisional.Hop{}, map[reach]bool{}
+	for _, path := range q.pathsOver(q.hopsTo(holder)) {
+		var asked []string
+		for at, hop := range path {
+			name := nameOfHop(hop)
+			if hop.Kind == wire.Hop_KIND_SURE || slices.Contains(asked, name) {
+				continue
+			}
+			asked = append(asked, name)
+			i := slices.IndexFunc(path[at:], func(later provisional.Hop) bool { return slices.Contains(ids, later.Taker) })
+			if i >= 0 && !found[reach{name, path[at+i]}] {
+				found[reach{name, path[at+i]}], byQuestion[name] = true, append(byQuestion[name], path[at+i])
+			}
 		}
 	}
-	return hops
+	q.reaching[holder] = byQuestion
+	return byQuestion[question]
 }
 
 func indexOfQuestion(path []provisional.Hop, name string) int {

@@ -167,3 +167,18 @@ func TestAnAnswerChangesOnlyWhatWasListedForIt(t *testing.T) {
 		}
 	}
 }
+
+// One file waits under the question of each message of a long thread. Allocations stand for the work of the listing.
+func TestListingIsLinearInTheGiversOfOneHolder(t *testing.T) {
+	work := func(givers int) float64 {
+		c := newCluster(t)
+		for i := range givers {
+			s := suspicion(fmt.Sprint("doc:giver-", i), "doc:reply", 1)
+			s.Waits = true
+			c.ask(s)
+		}
+		require.Len(t, c.list(), givers)
+		return testing.AllocsPerRun(1, func() { c.list() })
+	}
+	require.Less(t, work(120), 6*work(30))
+}
