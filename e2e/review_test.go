@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -205,4 +206,54 @@ func TestConsoleReview(t *testing.T) {
 	b.click(".question .more")
 	b.mentions(".question li:nth-child(21)", "doc:letter-")
 	b.mentions(".question > .pair .release", "Release all 21")
+}
+
+// A new folder has taken a wall, and gains a file while the page is open. Another wall has passed from one file to the next.
+func TestConsoleReviewSaysWhatAnAnswerCovers(t *testing.T) {
+	browser := findBrowser(t)
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	s.put(doc("memo", "first"), doc("salaries", "second"), doc("walled", "third"))
+	s.permit("folder:old viewer user:ana", "folder:new viewer user:ana", "folder:inner parent folder:new", "doc:memo parent folder:new")
+	s.permit("folder:old blocked user:ana")
+	copied := &pb.CopyRestrictions{From: "folder:old", To: "folder:new", Placed: true, Provisional: true, Strict: true}
+	_, err := s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{Changes: []*pb.PermissionChange{{Change: &pb.PermissionChange_CopyRestrictions{CopyRestrictions: copied}}}})
+	require.NoError(t, err)
+	key, err := c.AdminKey()
+	require.NoError(t, err)
+	b := tab{t, openTab(t, browser).ctx}
+	b.visit(c.URL(0))
+	b.enter("#key", key)
+	b.click("#sign-in button")
+	b.click("#tab-review")
+	b.shows(".contents .id", "doc:memo")
+
+	s.permit("doc:salaries parent folder:inner")
+	b.click(".question > .pair .release")
+	b.click(".confirm")
+	b.mentions("#review-outcome", "has changed since it was listed")
+	s.sees("ana", "salaries", false)
+	b.shows(".contents .id", "doc:memo", "doc:salaries")
+	require.Contains(t, picket(t, "review", "--dir", c.Dir), `contains "doc:salaries"`)
+	b.click(".question > .pair .release")
+	b.click(".confirm")
+	b.mentions("#review-outcome", "Released folder:new")
+
+	s.permit("doc:walled blocked user:ana")
+	s.suspect("walled", "one")
+	s.suspect("one", "two")
+	b.click("#review-refresh")
+	b.shows("#review-total", "2 open questions")
+	keep := fmt.Sprintf(".question:nth-child(%d) > .pair .keep", 1+slices.Index(giversInOrder(t, c), "doc:walled"))
+	b.click(keep)
+	b.click(".confirm")
+	b.mentions("#review-outcome", "Kept doc:one. Another question is still open for doc:two.")
+}
+
+func giversInOrder(t *testing.T, c *rig.Cluster) (givers []string) {
+	var listed []struct{ Giver string }
+	require.NoError(t, json.Unmarshal([]byte(picket(t, "review", "--dir", c.Dir, "--json")), &listed))
+	for _, q := range listed {
+		givers = append(givers, q.Giver)
+	}
+	return givers
 }

@@ -635,7 +635,9 @@ type StoredDocument struct {
 	// The sources whose imports or syncs have loaded the id, and which have this version.
 	Feeds []string `protobuf:"bytes,150,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	// With with_marks: the fingerprints by which its retracted text is known. With unread some are missing: ask again.
-	Marks         []byte `protobuf:"bytes,170,opt,name=marks,proto3" json:"marks,omitempty"`
+	Marks []byte `protobuf:"bytes,170,opt,name=marks,proto3" json:"marks,omitempty"`
+	// With with_marks: the same for its retracted titles.
+	TitleMarks    []byte `protobuf:"bytes,171,opt,name=title_marks,json=titleMarks,proto3" json:"title_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +910,13 @@ func (x *StoredDocument) GetMarks() []byte {
 	return nil
 }
 
+func (x *StoredDocument) GetTitleMarks() []byte {
+	if x != nil {
+		return x.TitleMarks
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1081,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xc8\t\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xea\t\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1110,7 +1119,9 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
 	"\vplaceholder\x18{ \x01(\bR\vplaceholder\x12\x15\n" +
 	"\x05feeds\x18\x96\x01 \x03(\tR\x05feeds\x12\x15\n" +
-	"\x05marks\x18\xaa\x01 \x01(\fR\x05marksB\x11\n" +
+	"\x05marks\x18\xaa\x01 \x01(\fR\x05marks\x12 \n" +
+	"\vtitle_marks\x18\xab\x01 \x01(\fR\n" +
+	"titleMarksB\x11\n" +
 	"\x0f_source_versionJ\x04\b\x1e\x10\x1fJ\x04\b$\x10%J\x04\b(\x10)J\x04\b.\x10/J\x04\b/\x100J\x04\b0\x101\"\xef\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

@@ -588,6 +588,15 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TitleMarks) > 0 {
+		i -= len(m.TitleMarks)
+		copy(dAtA[i:], m.TitleMarks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TitleMarks)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xda
+	}
 	if len(m.Marks) > 0 {
 		i -= len(m.Marks)
 		copy(dAtA[i:], m.Marks)
@@ -1371,6 +1380,10 @@ func (m *StoredDocument) SizeVT() (n int) {
 		}
 	}
 	l = len(m.Marks)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TitleMarks)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3957,6 +3970,40 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 			m.Marks = append(m.Marks[:0], dAtA[iNdEx:postIndex]...)
 			if m.Marks == nil {
 				m.Marks = []byte{}
+			}
+			iNdEx = postIndex
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TitleMarks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TitleMarks = append(m.TitleMarks[:0], dAtA[iNdEx:postIndex]...)
+			if m.TitleMarks == nil {
+				m.TitleMarks = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -668,7 +668,9 @@ type HeldItem struct {
 	// A digest of all that the question lists for this object, and for those in passed_to.
 	State string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
 	// The others that have got restrictions through this object. An answer for this one settles those too.
-	PassedTo      []string `protobuf:"bytes,13,rep,name=passed_to,json=passedTo,proto3" json:"passed_to,omitempty"`
+	PassedTo []string `protobuf:"bytes,13,rep,name=passed_to,json=passedTo,proto3" json:"passed_to,omitempty"`
+	// For a folder: the documents below it, which an answer covers too.
+	Contents      *FolderContents `protobuf:"bytes,14,opt,name=contents,proto3" json:"contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +796,75 @@ func (x *HeldItem) GetPassedTo() []string {
 	return nil
 }
 
+func (x *HeldItem) GetContents() *FolderContents {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+type FolderContents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 200, as "doc:ID", in order.
+	Documents []string `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
+	Count     uint32   `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// It changes with any of them.
+	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FolderContents) Reset() {
+	*x = FolderContents{}
+	mi := &file_picket_v1_review_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FolderContents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FolderContents) ProtoMessage() {}
+
+func (x *FolderContents) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_review_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FolderContents.ProtoReflect.Descriptor instead.
+func (*FolderContents) Descriptor() ([]byte, []int) {
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FolderContents) GetDocuments() []string {
+	if x != nil {
+		return x.Documents
+	}
+	return nil
+}
+
+func (x *FolderContents) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FolderContents) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type QuoteTracesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId    string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
@@ -804,7 +875,7 @@ type QuoteTracesRequest struct {
 
 func (x *QuoteTracesRequest) Reset() {
 	*x = QuoteTracesRequest{}
-	mi := &file_picket_v1_review_proto_msgTypes[8]
+	mi := &file_picket_v1_review_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +887,7 @@ func (x *QuoteTracesRequest) String() string {
 func (*QuoteTracesRequest) ProtoMessage() {}
 
 func (x *QuoteTracesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[8]
+	mi := &file_picket_v1_review_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +900,7 @@ func (x *QuoteTracesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteTracesRequest.ProtoReflect.Descriptor instead.
 func (*QuoteTracesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuoteTracesRequest) GetDocumentId() string {
@@ -860,7 +931,7 @@ type QuoteTracesResponse struct {
 
 func (x *QuoteTracesResponse) Reset() {
 	*x = QuoteTracesResponse{}
-	mi := &file_picket_v1_review_proto_msgTypes[9]
+	mi := &file_picket_v1_review_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +943,7 @@ func (x *QuoteTracesResponse) String() string {
 func (*QuoteTracesResponse) ProtoMessage() {}
 
 func (x *QuoteTracesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[9]
+	mi := &file_picket_v1_review_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +956,7 @@ func (x *QuoteTracesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteTracesResponse.ProtoReflect.Descriptor instead.
 func (*QuoteTracesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuoteTracesResponse) GetQuotes() []*QuoteTracesResponse_Quote {
@@ -940,7 +1011,7 @@ type AnswerQuestionRequest struct {
 
 func (x *AnswerQuestionRequest) Reset() {
 	*x = AnswerQuestionRequest{}
-	mi := &file_picket_v1_review_proto_msgTypes[10]
+	mi := &file_picket_v1_review_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1023,7 @@ func (x *AnswerQuestionRequest) String() string {
 func (*AnswerQuestionRequest) ProtoMessage() {}
 
 func (x *AnswerQuestionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[10]
+	mi := &file_picket_v1_review_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1036,7 @@ func (x *AnswerQuestionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerQuestionRequest.ProtoReflect.Descriptor instead.
 func (*AnswerQuestionRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AnswerQuestionRequest) GetName() string {
@@ -1029,7 +1100,7 @@ type AnswerQuestionResponse struct {
 
 func (x *AnswerQuestionResponse) Reset() {
 	*x = AnswerQuestionResponse{}
-	mi := &file_picket_v1_review_proto_msgTypes[11]
+	mi := &file_picket_v1_review_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1112,7 @@ func (x *AnswerQuestionResponse) String() string {
 func (*AnswerQuestionResponse) ProtoMessage() {}
 
 func (x *AnswerQuestionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[11]
+	mi := &file_picket_v1_review_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1125,7 @@ func (x *AnswerQuestionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerQuestionResponse.ProtoReflect.Descriptor instead.
 func (*AnswerQuestionResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AnswerQuestionResponse) GetTokens() []string {
@@ -1083,7 +1154,7 @@ type Stock struct {
 
 func (x *Stock) Reset() {
 	*x = Stock{}
-	mi := &file_picket_v1_review_proto_msgTypes[12]
+	mi := &file_picket_v1_review_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1166,7 @@ func (x *Stock) String() string {
 func (*Stock) ProtoMessage() {}
 
 func (x *Stock) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[12]
+	mi := &file_picket_v1_review_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1179,7 @@ func (x *Stock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stock.ProtoReflect.Descriptor instead.
 func (*Stock) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{12}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stock) GetTraces() []uint64 {
@@ -1140,7 +1211,7 @@ type ListAnswersRequest struct {
 
 func (x *ListAnswersRequest) Reset() {
 	*x = ListAnswersRequest{}
-	mi := &file_picket_v1_review_proto_msgTypes[13]
+	mi := &file_picket_v1_review_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1223,7 @@ func (x *ListAnswersRequest) String() string {
 func (*ListAnswersRequest) ProtoMessage() {}
 
 func (x *ListAnswersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[13]
+	mi := &file_picket_v1_review_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1236,7 @@ func (x *ListAnswersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAnswersRequest.ProtoReflect.Descriptor instead.
 func (*ListAnswersRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{13}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{14}
 }
 
 type ListAnswersResponse struct {
@@ -1181,7 +1252,7 @@ type ListAnswersResponse struct {
 
 func (x *ListAnswersResponse) Reset() {
 	*x = ListAnswersResponse{}
-	mi := &file_picket_v1_review_proto_msgTypes[14]
+	mi := &file_picket_v1_review_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1264,7 @@ func (x *ListAnswersResponse) String() string {
 func (*ListAnswersResponse) ProtoMessage() {}
 
 func (x *ListAnswersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[14]
+	mi := &file_picket_v1_review_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1277,7 @@ func (x *ListAnswersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAnswersResponse.ProtoReflect.Descriptor instead.
 func (*ListAnswersResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListAnswersResponse) GetStock() *Stock {
@@ -1240,7 +1311,7 @@ type QuoteTracesResponse_Quote struct {
 
 func (x *QuoteTracesResponse_Quote) Reset() {
 	*x = QuoteTracesResponse_Quote{}
-	mi := &file_picket_v1_review_proto_msgTypes[15]
+	mi := &file_picket_v1_review_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1323,7 @@ func (x *QuoteTracesResponse_Quote) String() string {
 func (*QuoteTracesResponse_Quote) ProtoMessage() {}
 
 func (x *QuoteTracesResponse_Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_review_proto_msgTypes[15]
+	mi := &file_picket_v1_review_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1336,7 @@ func (x *QuoteTracesResponse_Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteTracesResponse_Quote.ProtoReflect.Descriptor instead.
 func (*QuoteTracesResponse_Quote) Descriptor() ([]byte, []int) {
-	return file_picket_v1_review_proto_rawDescGZIP(), []int{9, 0}
+	return file_picket_v1_review_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *QuoteTracesResponse_Quote) GetTrace() uint64 {
@@ -1338,7 +1409,7 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x05giver\x18\x02 \x01(\tR\x05giver\x122\n" +
 	"\x06opened\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12'\n" +
 	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\tR\x05state\"\xa4\x03\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\"\xdb\x03\n" +
 	"\bHeldItem\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x122\n" +
 	"\tsuspicion\x18\x02 \x01(\v2\x14.picket.v1.SuspicionR\tsuspicion\x12\x19\n" +
@@ -1355,7 +1426,12 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"moreTraces\x12\x16\n" +
 	"\x06limits\x18\v \x03(\tR\x06limits\x12\x14\n" +
 	"\x05state\x18\f \x01(\tR\x05state\x12\x1b\n" +
-	"\tpassed_to\x18\r \x03(\tR\bpassedTo\"M\n" +
+	"\tpassed_to\x18\r \x03(\tR\bpassedTo\x125\n" +
+	"\bcontents\x18\x0e \x01(\v2\x19.picket.v1.FolderContentsR\bcontents\"\\\n" +
+	"\x0eFolderContents\x12\x1c\n" +
+	"\tdocuments\x18\x01 \x03(\tR\tdocuments\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"M\n" +
 	"\x12QuoteTracesRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
@@ -1420,7 +1496,7 @@ func file_picket_v1_review_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_review_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_picket_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_picket_v1_review_proto_goTypes = []any{
 	(Verdict)(0),                      // 0: picket.v1.Verdict
 	(Suspicion_Reason)(0),             // 1: picket.v1.Suspicion.Reason
@@ -1432,18 +1508,19 @@ var file_picket_v1_review_proto_goTypes = []any{
 	(*ListQuestionsResponse)(nil),     // 7: picket.v1.ListQuestionsResponse
 	(*Question)(nil),                  // 8: picket.v1.Question
 	(*HeldItem)(nil),                  // 9: picket.v1.HeldItem
-	(*QuoteTracesRequest)(nil),        // 10: picket.v1.QuoteTracesRequest
-	(*QuoteTracesResponse)(nil),       // 11: picket.v1.QuoteTracesResponse
-	(*AnswerQuestionRequest)(nil),     // 12: picket.v1.AnswerQuestionRequest
-	(*AnswerQuestionResponse)(nil),    // 13: picket.v1.AnswerQuestionResponse
-	(*Stock)(nil),                     // 14: picket.v1.Stock
-	(*ListAnswersRequest)(nil),        // 15: picket.v1.ListAnswersRequest
-	(*ListAnswersResponse)(nil),       // 16: picket.v1.ListAnswersResponse
-	(*QuoteTracesResponse_Quote)(nil), // 17: picket.v1.QuoteTracesResponse.Quote
-	nil,                               // 18: picket.v1.ListAnswersResponse.AnsweredGiversEntry
-	nil,                               // 19: picket.v1.ListAnswersResponse.AnsweredAtEntry
-	(*timestamppb.Timestamp)(nil),     // 20: google.protobuf.Timestamp
-	(*Document)(nil),                  // 21: picket.v1.Document
+	(*FolderContents)(nil),            // 10: picket.v1.FolderContents
+	(*QuoteTracesRequest)(nil),        // 11: picket.v1.QuoteTracesRequest
+	(*QuoteTracesResponse)(nil),       // 12: picket.v1.QuoteTracesResponse
+	(*AnswerQuestionRequest)(nil),     // 13: picket.v1.AnswerQuestionRequest
+	(*AnswerQuestionResponse)(nil),    // 14: picket.v1.AnswerQuestionResponse
+	(*Stock)(nil),                     // 15: picket.v1.Stock
+	(*ListAnswersRequest)(nil),        // 16: picket.v1.ListAnswersRequest
+	(*ListAnswersResponse)(nil),       // 17: picket.v1.ListAnswersResponse
+	(*QuoteTracesResponse_Quote)(nil), // 18: picket.v1.QuoteTracesResponse.Quote
+	nil,                               // 19: picket.v1.ListAnswersResponse.AnsweredGiversEntry
+	nil,                               // 20: picket.v1.ListAnswersResponse.AnsweredAtEntry
+	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
+	(*Document)(nil),                  // 22: picket.v1.Document
 }
 var file_picket_v1_review_proto_depIdxs = []int32{
 	1,  // 0: picket.v1.Suspicion.reason:type_name -> picket.v1.Suspicion.Reason
@@ -1451,35 +1528,36 @@ var file_picket_v1_review_proto_depIdxs = []int32{
 	2,  // 2: picket.v1.AskRequest.suspicions:type_name -> picket.v1.Suspicion
 	0,  // 3: picket.v1.AskResponse.verdicts:type_name -> picket.v1.Verdict
 	8,  // 4: picket.v1.ListQuestionsResponse.questions:type_name -> picket.v1.Question
-	20, // 5: picket.v1.ListQuestionsResponse.oldest:type_name -> google.protobuf.Timestamp
-	20, // 6: picket.v1.Question.opened:type_name -> google.protobuf.Timestamp
+	21, // 5: picket.v1.ListQuestionsResponse.oldest:type_name -> google.protobuf.Timestamp
+	21, // 6: picket.v1.Question.opened:type_name -> google.protobuf.Timestamp
 	9,  // 7: picket.v1.Question.held:type_name -> picket.v1.HeldItem
 	2,  // 8: picket.v1.HeldItem.suspicion:type_name -> picket.v1.Suspicion
-	20, // 9: picket.v1.HeldItem.expires_at:type_name -> google.protobuf.Timestamp
-	17, // 10: picket.v1.QuoteTracesResponse.quotes:type_name -> picket.v1.QuoteTracesResponse.Quote
-	21, // 11: picket.v1.QuoteTracesResponse.document:type_name -> picket.v1.Document
-	0,  // 12: picket.v1.AnswerQuestionRequest.verdict:type_name -> picket.v1.Verdict
-	14, // 13: picket.v1.AnswerQuestionRequest.declared:type_name -> picket.v1.Stock
-	8,  // 14: picket.v1.AnswerQuestionResponse.answered:type_name -> picket.v1.Question
-	14, // 15: picket.v1.ListAnswersResponse.stock:type_name -> picket.v1.Stock
-	18, // 16: picket.v1.ListAnswersResponse.answered_givers:type_name -> picket.v1.ListAnswersResponse.AnsweredGiversEntry
-	19, // 17: picket.v1.ListAnswersResponse.answered_at:type_name -> picket.v1.ListAnswersResponse.AnsweredAtEntry
-	20, // 18: picket.v1.ListAnswersResponse.AnsweredAtEntry.value:type_name -> google.protobuf.Timestamp
-	4,  // 19: picket.v1.ReviewService.Ask:input_type -> picket.v1.AskRequest
-	6,  // 20: picket.v1.ReviewService.ListQuestions:input_type -> picket.v1.ListQuestionsRequest
-	10, // 21: picket.v1.ReviewService.QuoteTraces:input_type -> picket.v1.QuoteTracesRequest
-	12, // 22: picket.v1.ReviewService.AnswerQuestion:input_type -> picket.v1.AnswerQuestionRequest
-	15, // 23: picket.v1.ReviewService.ListAnswers:input_type -> picket.v1.ListAnswersRequest
-	5,  // 24: picket.v1.ReviewService.Ask:output_type -> picket.v1.AskResponse
-	7,  // 25: picket.v1.ReviewService.ListQuestions:output_type -> picket.v1.ListQuestionsResponse
-	11, // 26: picket.v1.ReviewService.QuoteTraces:output_type -> picket.v1.QuoteTracesResponse
-	13, // 27: picket.v1.ReviewService.AnswerQuestion:output_type -> picket.v1.AnswerQuestionResponse
-	16, // 28: picket.v1.ReviewService.ListAnswers:output_type -> picket.v1.ListAnswersResponse
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	21, // 9: picket.v1.HeldItem.expires_at:type_name -> google.protobuf.Timestamp
+	10, // 10: picket.v1.HeldItem.contents:type_name -> picket.v1.FolderContents
+	18, // 11: picket.v1.QuoteTracesResponse.quotes:type_name -> picket.v1.QuoteTracesResponse.Quote
+	22, // 12: picket.v1.QuoteTracesResponse.document:type_name -> picket.v1.Document
+	0,  // 13: picket.v1.AnswerQuestionRequest.verdict:type_name -> picket.v1.Verdict
+	15, // 14: picket.v1.AnswerQuestionRequest.declared:type_name -> picket.v1.Stock
+	8,  // 15: picket.v1.AnswerQuestionResponse.answered:type_name -> picket.v1.Question
+	15, // 16: picket.v1.ListAnswersResponse.stock:type_name -> picket.v1.Stock
+	19, // 17: picket.v1.ListAnswersResponse.answered_givers:type_name -> picket.v1.ListAnswersResponse.AnsweredGiversEntry
+	20, // 18: picket.v1.ListAnswersResponse.answered_at:type_name -> picket.v1.ListAnswersResponse.AnsweredAtEntry
+	21, // 19: picket.v1.ListAnswersResponse.AnsweredAtEntry.value:type_name -> google.protobuf.Timestamp
+	4,  // 20: picket.v1.ReviewService.Ask:input_type -> picket.v1.AskRequest
+	6,  // 21: picket.v1.ReviewService.ListQuestions:input_type -> picket.v1.ListQuestionsRequest
+	11, // 22: picket.v1.ReviewService.QuoteTraces:input_type -> picket.v1.QuoteTracesRequest
+	13, // 23: picket.v1.ReviewService.AnswerQuestion:input_type -> picket.v1.AnswerQuestionRequest
+	16, // 24: picket.v1.ReviewService.ListAnswers:input_type -> picket.v1.ListAnswersRequest
+	5,  // 25: picket.v1.ReviewService.Ask:output_type -> picket.v1.AskResponse
+	7,  // 26: picket.v1.ReviewService.ListQuestions:output_type -> picket.v1.ListQuestionsResponse
+	12, // 27: picket.v1.ReviewService.QuoteTraces:output_type -> picket.v1.QuoteTracesResponse
+	14, // 28: picket.v1.ReviewService.AnswerQuestion:output_type -> picket.v1.AnswerQuestionResponse
+	17, // 29: picket.v1.ReviewService.ListAnswers:output_type -> picket.v1.ListAnswersResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_review_proto_init() }
@@ -1494,7 +1572,7 @@ func file_picket_v1_review_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_review_proto_rawDesc), len(file_picket_v1_review_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

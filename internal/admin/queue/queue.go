@@ -51,6 +51,9 @@ type Held struct {
 	Traces       []Trace   `json:"traces,omitempty"`
 	// MoreTraces counts those that only a listing by name has.
 	MoreTraces uint32 `json:"more_traces,omitempty"`
+	// Contents has the first of the documents in a folder, and MoreContents counts the rest.
+	Contents     []string `json:"contents,omitempty"`
+	MoreContents int      `json:"more_contents,omitempty"`
 }
 
 // A Trace is a sentence that some files share. It has no text if the caller may not read that, or nothing serves it.
@@ -120,6 +123,8 @@ func heldOf(item *picketv1.HeldItem) Held {
 		Retracted: item.Retracted, TextHeldBack: item.TextHeldBack, Chunks: s.GetChunks(), Waits: item.Waits,
 		SharedName: s.GetName(), SharedFolder: s.GetFolder(), MoreTraces: item.MoreTraces,
 	}
+	held.Contents = item.GetContents().GetDocuments()
+	held.MoreContents = int(item.GetContents().GetCount()) - len(held.Contents)
 	if s.GetTaker() != item.Object {
 		held.Through = s.GetTaker()
 	}

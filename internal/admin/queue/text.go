@@ -38,6 +38,8 @@ func Overview(questions []Question) (moreHeld map[string]int) {
 		for j, held := range questions[i].Held {
 			shown := min(len(held.Traces), overviewTraces)
 			q.Held[j].Traces, q.Held[j].MoreTraces = held.Traces[:shown], held.MoreTraces+uint32(len(held.Traces)-shown)
+			shown = min(len(held.Contents), overviewHeld)
+			q.Held[j].Contents, q.Held[j].MoreContents = held.Contents[:shown], held.MoreContents+len(held.Contents)-shown
 		}
 	}
 	return moreHeld
@@ -71,6 +73,12 @@ func Write(to io.Writer, questions []Question, moreHeld map[string]int) error {
 			}
 			if held.MoreTraces > 0 {
 				line("    and %d more shared", held.MoreTraces)
+			}
+			for _, doc := range held.Contents {
+				line("    contains %q", doc)
+			}
+			if held.MoreContents > 0 {
+				line("    and %d more documents", held.MoreContents)
 			}
 		}
 		if moreHeld[q.Name] > 0 {

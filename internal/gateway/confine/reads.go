@@ -205,6 +205,7 @@ func (s scope) listQuestions(req *picketv1.ListQuestionsRequest, run call) (conn
 		}
 		for _, item := range q.Held {
 			item.PassedTo, item.State = keep(item.PassedTo, s.has), ""
+			item.Contents = nil // those serve to answer too
 		}
 		own.Total++
 		if own.Total == 1 {

@@ -16,7 +16,7 @@ const markedAtOnce = 1000
 
 // Marks asks again for the documents that a request had no time or room for, until one round finishes none of them.
 func (c catalog) Marks(ctx context.Context, ids []string) (found tree.Marked, _ error) {
-	found.Of, found.Unread = map[string]fingerprint.Marks{}, ids
+	found.Of, found.Titles, found.Unread = map[string]fingerprint.Marks{}, map[string]fingerprint.Marks{}, ids
 	for progress := true; len(found.Unread) > 0 && progress; {
 		var again []string
 		for some := range slices.Chunk(found.Unread, markedAtOnce) {
@@ -28,7 +28,8 @@ func (c catalog) Marks(ctx context.Context, ids []string) (found tree.Marked, _ 
 			}
 			found.TakesQuotations = resp.GetTakesQuotations()
 			for _, doc := range resp.GetDocuments() {
-				if found.Of[doc.GetId()] = doc.GetMarks(); doc.GetUnread() {
+				found.Of[doc.GetId()], found.Titles[doc.GetId()] = doc.GetMarks(), doc.GetTitleMarks()
+				if doc.GetUnread() {
 					again = append(again, doc.GetId())
 				}
 			}

@@ -444,3 +444,26 @@ func TestRetractedTextIsKnownThoughGarblingHasLostAByte(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.4.0 has retracted a message's first chunk, and so its title, but made no mark of the subject. The file is gone.
+func TestAReplyDoesNotServeASubjectThatIsKnownOnlyAsATitle(t *testing.T) {
+	const subject = "Mr Dunwoody has been diagnosed with schizophrenia"
+	for _, label := range []string{"", "FW: "} {
+		s := newSite(t)
+		s.write("share/other.txt", "other")
+		s.mail("share/1.eml", label+subject, "", "Please put this on the file of the van claim.")
+		s.load("share")
+		notes := s.MarkRetracted(t.Context(), []string{"share/1.eml"}, []*picketv1.Retraction{{DocumentId: "share/1.eml", ExpectedVersion: new(uint64(1)), Chunks: []uint32{0}}})
+		for _, note := range notes {
+			note.Learned.Marks = fingerprint.Marks(note.Learned.Marks).Without(fingerprint.Mark([]*picketv1.Chunk{{Text: subject + "."}}, nil))
+		}
+		_, _, err := s.Commit(&wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: "share/1.eml", ExpectedVersion: new(uint64(1)), Chunks: []uint32{0}}}, Notes: notes})
+		require.NoError(t, err)
+		s.remove("share/1.eml")
+		s.load("share")
+		s.mail("share/2.eml", "RE: "+subject, "", "Noted, thanks.")
+		s.load("share")
+		require.Contains(t, s.shown("share/2.eml"), "Noted, thanks.")
+		require.NotContains(t, s.shown("share/2.eml"), "schizophrenia")
+	}
+}

@@ -26,7 +26,8 @@ type Lookups interface {
 
 // Marked is the retracted text of some files.
 type Marked struct {
-	Of map[string]fingerprint.Marks
+	// Of has the marks of their text, and Titles those of their titles.
+	Of, Titles map[string]fingerprint.Marks
 	// Unread has the files with more, which can't be marked while their shards are down.
 	Unread []string
 	// TakesQuotations is false until the cluster's upgrade is finalized.

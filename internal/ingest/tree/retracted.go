@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
@@ -41,10 +42,10 @@ func (m *matcher) readMarks(ids []string) {
 	}
 	var found Marked
 	if found, m.err = m.catalog.Marks(m.ctx, ids); r.Of == nil {
-		r.Of = map[string]fingerprint.Marks{}
+		r.Of, r.Titles = map[string]fingerprint.Marks{}, map[string]fingerprint.Marks{}
 	}
 	for _, id := range ids {
-		r.Of[id] = found.Of[id]
+		r.Of[id], r.Titles[id] = found.Of[id], found.Titles[id]
 	}
 	r.Unread, r.TakesQuotations = append(r.Unread, found.Unread...), found.TakesQuotations
 }
@@ -73,7 +74,13 @@ func (m *matcher) indexRetracted() {
 	r.owners = slices.SortedFunc(maps.Keys(r.Of), func(a, b string) int { return cmp.Or(isTaker[a]-isTaker[b], cmp.Compare(a, b)) })
 	sets := make([]fingerprint.Marks, len(r.owners))
 	for i, id := range r.owners {
-		if sets[i] = r.Of[id]; m.files[id] == nil || !m.restrictsText(id) {
+		if sets[i] = r.Of[id]; !m.restrictsText(id) {
+			continue
+		}
+		if m.files[id] == nil {
+			if source.IsMessage(id) && len(r.givers[id]) == 0 { // release 0.4.0 marked its subject only as a title
+				sets[i] = fingerprint.Union(sets[i], r.Titles[id].AsSubjects())
+			}
 			continue
 		}
 		sets[i] = fingerprint.Union(sets[i], sets[i].Subjects(m.files[id].envelopes))

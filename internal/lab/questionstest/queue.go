@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -98,4 +99,23 @@ func (b backend) MayLift(context.Context) bool { return !b.permissions.NoLift }
 func (b backend) FetchDocuments(ctx context.Context, _ *picketv1.FetchDocumentsRequest) (*picketv1.FetchDocumentsResponse, error) {
 	all, err := b.versions.ListDocuments(ctx, nil)
 	return &picketv1.FetchDocumentsResponse{Documents: all.GetDocuments()}, err
+}
+
+// EachIn visits retracted documents too.
+func (b backend) EachIn(_ context.Context, folders []string, visit func(doc, folder string)) error {
+	parents := map[string]string{}
+	for _, op := range b.permissions.Keys(nil) {
+		if fact, err := keys.ParseFact(op.Key, op.Value); err == nil && fact.Relation == keys.Parent {
+			parents[fact.Name()] = string(fact.Target)
+		}
+	}
+	for object, folder := range parents {
+		doc, isDocument := strings.CutPrefix(object, "doc:")
+		for ; isDocument && folder != ""; folder = parents["folder:"+folder] {
+			if slices.Contains(folders, folder) {
+				visit(doc, folder)
+			}
+		}
+	}
+	return nil
 }

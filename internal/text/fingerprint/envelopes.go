@@ -138,3 +138,14 @@ func (m Marks) Subjects(envelopes []*picketv1.Chunk) Marks {
 	}
 	return setOf(marks).Without(m)
 }
+
+// AsSubjects takes the marks of a message's title, and returns those that its subject would have.
+func (m Marks) AsSubjects() Marks {
+	var marks []mark
+	for _, each := range m.list() {
+		if isInner(asSought(each)) && each.Length() >= markset.ShortSentence {
+			marks = append(marks, each.As(markset.Sentence))
+		}
+	}
+	return setOf(marks)
+}

@@ -67,6 +67,7 @@ type Suspicion = { taker: string; reason?: string; traces?: { hash: string; file
 type HeldItem = {
   object: string; suspicion: Suspicion; keptOut?: string[]; limits?: string[]; level?: number; withheld?: boolean; expiresAt?: string;
   retracted?: boolean; textHeldBack?: boolean; waits?: boolean; moreTraces?: number; state: string; passedTo?: string[];
+  contents?: { documents?: string[]; count?: number };
 };
 type Question = { name: string; giver: string; opened?: string; held: HeldItem[]; state: string };
 type Shown = { name: string; holder?: string; expectedState: string };

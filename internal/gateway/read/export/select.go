@@ -128,3 +128,8 @@ func (s *Service) addLeads(ctx context.Context, docs []*picketv1.StoredDocument)
 	}
 	return nil
 }
+
+// EachIn visits the documents that aren't retracted, once for each of some folders that they lie in. visit must not wait.
+func (s *Service) EachIn(ctx context.Context, folders []string, visit func(doc, folder string)) error {
+	return s.gate.BeginProbe().EachIn(ctx, folders, visit)
+}

@@ -93,6 +93,9 @@ func (s Service) DescribeDocuments(
 	for id, v := range found.of {
 		doc := describe(id, v)
 		doc.Marks, doc.Unread = marked[id].marks, marked[id].isUnread
+		if req.GetWithMarks() {
+			doc.TitleMarks = v.GetRetractedTitles()
+		}
 		doc.SkippedBy = skippedBy[id]
 		if t := texts[id]; t != nil {
 			doc.Unread, doc.Traces, doc.RetractedTraces = doc.Unread || t.isUnread, t.kept.Numbers(), t.retracted.Numbers()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -22,10 +23,12 @@ import (
 // See journal/what-an-answer-covers.md.
 
 // A lastLook has, for each name that a credential has listed, the time of the newest restriction or evidence then. The empty
-// name stands for the whole queue. This is a stored format.
+// name stands for the whole queue. Under contentsPrefix it has the digest of each listed folder's documents. This is a stored format.
 type lastLook map[string]int64
 
-// mostNamesKept bounds a lastLook. Listing the whole queue empties it.
+const contentsPrefix = "in "
+
+// mostNamesKept bounds the names in a lastLook. Listing the whole queue empties it.
 const mostNamesKept = 256
 
 func (s Service) readLastLook(ctx context.Context) (_ lastLook, stored []byte, _ error) {
@@ -54,21 +57,36 @@ func (s Service) noteLook(ctx context.Context, q *queue, name string) error {
 	for _, at := range q.grewAt {
 		newest = max(newest, at)
 	}
-	if err != nil || newest <= max(look[""], look[name]) {
+	digests := lastLook{}
+	for folder, contents := range q.contents {
+		digests[contentsPrefix+folder] = int64(contents.Digest)
+	}
+	if err != nil || newest <= max(look[""], look[name]) && look.has(digests) {
 		return err
 	}
 	if name == "" {
 		clear(look)
 	}
-	if len(look) >= mostNamesKept {
-		delete(look, slices.MinFunc(slices.Sorted(maps.Keys(look))[1:], func(a, b string) int { return cmp.Compare(look[a], look[b]) }))
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(look)), func(key string) bool { return strings.HasPrefix(key, contentsPrefix) })
+	if len(names) >= mostNamesKept {
+		delete(look, slices.MinFunc(names[1:], func(a, b string) int { return cmp.Compare(look[a], look[b]) }))
 	}
 	look[name] = newest
+	maps.Copy(look, digests)
 	encoded, err := json.Marshal(look)
 	if err == nil {
 		s.Backend.Swap(ctx, s.lastLookKey(ctx), stored, encoded)
 	}
 	return err
+}
+
+func (l lastLook) has(other lastLook) bool {
+	for key, value := range other {
+		if known, ok := l[key]; !ok || known != value {
+			return false
+		}
+	}
+	return true
 }
 
 // hasShown reports whether a listing had what came by a path at some time.
@@ -98,7 +116,9 @@ func (s Service) checkLastLook(ctx context.Context, q *queue, answer *wire.Answe
 			latest = max(latest, q.grewAt[hop])
 		}
 		hasSeenSome = hasSeenSome || look.hasShown(path, e.Since)
-		if !look.hasShown(path, latest) && e.inEffect && !q.moved[e.object] {
+		contents := q.contents[e.object]
+		isRefilled := contents != nil && look[contentsPrefix+e.object] != int64(contents.Digest)
+		if (isRefilled || !look.hasShown(path, latest)) && e.inEffect && !q.moved[e.object] {
 			unseen = append(unseen, strconv.Quote(e.object))
 		}
 	}

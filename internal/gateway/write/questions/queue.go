@@ -33,6 +33,8 @@ type queue struct {
 	// pathsByHop has the paths with each hop, and reaching what hopsFrom has found, by holder and question.
 	pathsByHop map[provisional.Hop][]entryPath
 	reaching   map[string]map[string][]provisional.Hop
+	// contents has those of the held folders that have been looked into.
+	contents map[string]*picketv1.FolderContents
 	// grewAt says when each hop last gained evidence, for those whose suspicions have been read.
 	grewAt map[provisional.Hop]int64
 }

@@ -182,3 +182,30 @@ func TestListingIsLinearInTheGiversOfOneHolder(t *testing.T) {
 	}
 	require.Less(t, work(120), 6*work(30))
 }
+
+// A new folder has taken a wall, and a person reads the question. Before they answer, a file is saved deep in that folder.
+func TestAReleaseOfAFolderOpensOnlyTheFilesThatWereListed(t *testing.T) {
+	for _, namesState := range []bool{true, false} {
+		c := newCluster(t)
+		c.write("", "folder:old blocked user:ben", "doc:a parent folder:new", "folder:inner parent folder:new", "doc:other parent folder:old")
+		c.suspect("folder:old", "folder:new")
+		look := func(want ...string) *picketv1.AnswerQuestionRequest {
+			question := c.list()[0]
+			require.Equal(t, want, question.Held[0].GetContents().GetDocuments())
+			req := &picketv1.AnswerQuestionRequest{Name: question.Name, Verdict: release}
+			if namesState {
+				req.ExpectedState = question.State
+			}
+			return req
+		}
+		stale := look("doc:a")
+		c.write("", "doc:salaries parent folder:inner")
+		_, err := c.AnswerQuestion(t.Context(), stale)
+		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+		c.has("folder:new", "blocked user:ben")
+
+		_, err = c.AnswerQuestion(t.Context(), look("doc:a", "doc:salaries"))
+		require.NoError(t, err)
+		c.has("folder:new")
+	}
+}

@@ -45,6 +45,8 @@ type Backend interface {
 	Caller(ctx context.Context) string
 	// MayLift reports whether the caller has the scope lift.
 	MayLift(ctx context.Context) bool
+	// EachIn visits the documents that aren't retracted, once for each of some folders that they lie in, at any depth.
+	EachIn(ctx context.Context, folders []string, visit func(doc, folder string)) error
 	// FetchDocuments is the API's.
 	FetchDocuments(ctx context.Context, req *picketv1.FetchDocumentsRequest) (*picketv1.FetchDocumentsResponse, error)
 }
@@ -103,6 +105,9 @@ func (s Service) ListQuestions(ctx context.Context, req *picketv1.ListQuestionsR
 		return resp, nil
 	}
 	if err := s.addSuspicions(ctx, q, resp.Questions); err != nil {
+		return nil, err
+	}
+	if err := s.addContents(ctx, q, resp.Questions); err != nil {
 		return nil, err
 	}
 	if state := q.setStates(resp.Questions); req.Name != "" {
@@ -198,6 +203,9 @@ func (s Service) findAnswered(ctx context.Context, req *picketv1.AnswerQuestionR
 		return nil, nil, err
 	}
 	if err := s.addSuspicions(ctx, q, open); err != nil {
+		return nil, nil, err
+	}
+	if err := s.addContents(ctx, q, open); err != nil {
 		return nil, nil, err
 	}
 	if req.ExpectedState != "" && len(open) == 0 {

@@ -36,6 +36,7 @@ export function startReview(signedIn) {
   showIfCurrent();
 }
 
+/** @returns {Promise<Question[] | undefined>} nothing if the queue can't be read */
 async function list() {
   byId("questions").replaceChildren(waiting("Reading the queue…"));
   try {
@@ -43,8 +44,10 @@ async function list() {
     fill("review-total", questions.length > 0 ? plural(questions.length, "open question") : "No question is open");
     byId("questions").replaceChildren(...questions.slice(0, mostQuestions).map((question) => drawQuestion(question, mostHeld)));
     if (questions.length > mostQuestions) byId("questions").append(el("p.faint", `These are the oldest ${mostQuestions}.`));
+    return questions;
   } catch (error) {
     byId("questions").replaceChildren(failure(error));
+    return undefined;
   }
 }
 
@@ -81,8 +84,18 @@ function drawHeld(question, item, hasOthers) {
     !!file && el("p.faint", "shares the name ", name(file)),
     !!folder && el("p.faint", "shares the folder ", name(folder)),
     reason !== "REASON_DOUBTED_TEXT" && drawTraces(item),
+    drawContents(item),
     passedTo.length > 0 && el("p.notice.warn.passed", "An answer for this one also settles what has passed on to ", ...names(passedTo), "."),
     hasOthers && drawAnswers({ name: question, holder: object, expectedState: item.state }, " this one"));
+}
+
+/** @param {HeldItem} item */
+function drawContents({ contents }) {
+  if (!contents) return false;
+  const { documents = [], count: all = 0 } = contents;
+  if (all === 0) return el("p.faint.contents", "It has no documents.");
+  return el("p.notice.warn.contents", `An answer also covers the ${plural(all, "document")} in it: `, ...names(documents),
+    all > documents.length ? `, and ${count(all - documents.length)} more.` : ".");
 }
 
 /** @param {HeldItem} item */
@@ -155,22 +168,40 @@ function drawAnswers(shown, what) {
   return row;
 }
 
+/** @param {Question[]} questions */
+const holdersOf = (questions) => new Set(questions.flatMap(({ held }) => held.map(({ object }) => object)));
+
+/**
+ * An answer settles only the holders that no question lists afterwards.
+ * @param {Answer} answer
+ * @param {Question[]} answered
+ * @param {Question[] | undefined} open
+ */
+function drawOutcome(answer, answered, open) {
+  const subject = name(answer.holder ?? answer.name);
+  if (answered.length === 0) return el("p.notice", "Nothing is open under ", subject, ". It has been answered already, and that answer stands.");
+  if (!open) return el("p.notice", "Answered ", subject, ". Refresh to see what is still open.");
+  const released = answer.verdict === "VERDICT_RELEASE";
+  const needsImport = released && answered.some(({ held }) => held.some((item) => item.retracted || item.textHeldBack || item.waits));
+  const stillHeld = holdersOf(open);
+  const objects = [...holdersOf(answered)];
+  const settled = objects.filter((object) => !stillHeld.has(object));
+  const unsettled = objects.filter((object) => stillHeld.has(object));
+  return el("p.notice.good",
+    ...(settled.length > 0 ? [released ? "Released " : "Kept ", ...names(settled), "."] : ["Answered ", subject, "."]),
+    ...(unsettled.length > 0 ? [" Another question is still open for ", ...names(unsettled), "."] : []),
+    needsImport && " Text that was retracted, held back or not loaded is served after the next import.");
+}
+
 /** @param {Answer} answer */
 async function send(answer) {
   try {
     await call("CredentialService/WhoAmI", {}); // for a fresh basis, since an answer that is overtaken may be left half done
     const { answered = [] } = await call("ReviewService/AnswerQuestion", answer);
-    const released = answer.verdict === "VERDICT_RELEASE";
-    const needsImport = released && answered.some(({ held }) => held.some((item) => item.retracted || item.textHeldBack || item.waits));
-    const subject = name(answer.holder ?? answer.name);
-    const objects = [...new Set(answered.flatMap(({ held }) => held.map(({ object }) => object)))];
-    fill("review-outcome", answered.length === 0
-      ? el("p.notice", "Nothing is open under ", subject, ". It has been answered already, and that answer stands.")
-      : el("p.notice.good", released ? "Released " : "Kept ", ...names(objects), ".",
-        needsImport && " Text that was retracted, held back or not loaded is served after the next import."));
+    fill("review-outcome", drawOutcome(answer, answered, await list()));
   } catch (error) {
     fill("review-outcome", failure(error));
+    await list();
   }
-  await list();
   byId("review-refresh").focus();
 }
