@@ -60,5 +60,5 @@ Marks are fetched anew by each import that has new text, and aren't cached. A fi
 ## What stays outside
 
 - A file that had the text before it was retracted keeps it, through edits and renames. So does a reply that release 0.4.0 loaded.
-- A subject that release 0.4.0 retracted is known only if the message's file is still there at the first import after the upgrade.
+- The subject of a message that release 0.4.0 retracted whole is known only if the message's file is still there at the first import after the upgrade.
 - An exact copy is linked as before, and loses whole chunks.

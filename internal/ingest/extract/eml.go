@@ -192,6 +192,14 @@ func isHighControl(r rune) bool { return '\u0080' <= r && r <= '\u009f' }
 
 func isNotASCII(r rune) bool { return r > '~' || r == '\x1b' }
 
+// childOf takes a digest's part for a message, unless it names another type (RFC 2046, 5.1.5).
+func (b *partBudget) childOf(whole string, raw *textproto.Part) *message.Entity {
+	if whole == "multipart/digest" && raw.Header.Get("Content-Type") == "" && b.mends() {
+		raw.Header.Set("Content-Type", "message/rfc822")
+	}
+	return b.entityOf(raw.Header, raw)
+}
+
 // readParts reads the children of a part. Of alternatives it keeps the last that is text, and of a page's parts only the page and any files.
 func (b *partBudget) readParts(m *Message, parent *message.Entity, whole string, depth int) error {
 	var chosen Text
@@ -204,10 +212,7 @@ func (b *partBudget) readParts(m *Message, parent *message.Entity, whole string,
 		} else if err != nil {
 			return errors.New("it is damaged or cut short")
 		}
-		if whole == "multipart/digest" && raw.Header.Get("Content-Type") == "" && b.mends() { // RFC 2046, 5.1.5
-			raw.Header.Set("Content-Type", "message/rfc822")
-		}
-		part := b.entityOf(raw.Header, raw)
+		part := b.childOf(whole, raw)
 		id, start := strings.Trim(part.Header.Get("Content-Id"), "<> "), strings.Trim(parameters["start"], "<> ")
 		isResource := whole == "multipart/related" && id != "" && id != start && (start != "" || !isFirst)
 		if whole != "multipart/alternative" && !isResource {
