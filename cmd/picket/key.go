@@ -91,7 +91,7 @@ func revokeLostKey(ctx context.Context, service credentials, name string, cause 
 
 func addScopeFlag(cmd *cobra.Command) *[]string {
 	scopes := cmd.Flags().StringSlice("scope", nil,
-		"search, permissions, lift, documents, audit, kept, watch or admin; may be repeated (required)")
+		"search, permissions, lift, connect, documents, audit, kept, watch or admin; may be repeated (required)")
 	requireFlags(cmd, "scope")
 	return scopes
 }

@@ -86,7 +86,7 @@ type ListPermissionsRequest struct {
 	WithSources bool `protobuf:"varint,2,opt,name=with_sources,json=withSources,proto3" json:"with_sources,omitempty"`
 	// Asks only for held and source_notes.
 	OnlyHeld bool `protobuf:"varint,3,opt,name=only_held,json=onlyHeld,proto3" json:"only_held,omitempty"`
-	// Asks only for source_notes.
+	// Asks only for source_notes. Together with only_held, it asks for those and the time.
 	OnlyNotes bool `protobuf:"varint,4,opt,name=only_notes,json=onlyNotes,proto3" json:"only_notes,omitempty"`
 	// Asks only for departures.
 	OnlyDepartures bool `protobuf:"varint,5,opt,name=only_departures,json=onlyDepartures,proto3" json:"only_departures,omitempty"`
@@ -186,7 +186,7 @@ type ListPermissionsResponse struct {
 	Pins []*PermissionChange `protobuf:"bytes,22,rep,name=pins,proto3" json:"pins,omitempty"`
 	// A write may have note_swaps, and a connector's may follow a renamed user. That is so from protocol 9 on.
 	TakesNoteSwaps bool `protobuf:"varint,240,opt,name=takes_note_swaps,json=takesNoteSwaps,proto3" json:"takes_note_swaps,omitempty"`
-	// On the first page of only_notes: a time that the stores' clocks have passed. It is absent while they can't be compared.
+	// On the first page, if it is asked for: a time that the stores' clocks have passed. It is absent while they can't be compared.
 	Time          *timestamppb.Timestamp `protobuf:"bytes,241,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

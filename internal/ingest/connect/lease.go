@@ -72,7 +72,7 @@ type board struct {
 // readBoard refuses a cluster whose stores don't yet keep others from opening a connector's rows.
 func readBoard(ctx context.Context, cluster importer.Cluster) (board, error) {
 	b := board{notes: map[string]Note{}, stored: map[string][]byte{}}
-	for req := (&picketv1.ListPermissionsRequest{OnlyNotes: true}); ; {
+	for req := (&picketv1.ListPermissionsRequest{OnlyNotes: true, OnlyHeld: true}); ; {
 		page, err := Patiently(ctx, cluster.ListPermissions, req)
 		if err != nil {
 			return board{}, err

@@ -36,7 +36,7 @@ func (s *Service) ListPermissions(
 	}
 	resp := &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token}
 	resp.DatesMissingRows, resp.TakesNoteSwaps = protocol.InForce(wire.RulesProtocol), protocol.InForce(wire.MendsProtocol)
-	if req.GetOnlyNotes() && req.GetPageToken() == "" {
+	if req.GetOnlyNotes() && req.GetOnlyHeld() && req.GetPageToken() == "" { // no feed's closings wait for the other store
 		resp.Time = s.storesTime(ctx)
 	}
 	err = AddPermissions(resp, req, p.ops, later...)
