@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,8 +15,10 @@ import (
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/lab/s3test"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // signsIn reports whether a member of staff's token gets the document d.
@@ -134,4 +139,29 @@ func TestAnArchiveInS3IsNotLeftForAnotherEndpointWithoutAStop(t *testing.T) {
 	picketFails(t, "picket archive stop", a.start(c)...)
 	mustRun(t, "archive", "stop", "--dir", c.Dir)
 	mustRun(t, a.start(c)...)
+}
+
+// A copy of the disks has run on, and has added to the archive. Production has lost nothing.
+func TestARunningClusterIsNotHeldForWhatACopyAddsToItsArchive(t *testing.T) {
+	t.Parallel()
+	a, c, s := startArchivedSite(t, "flood")
+	awaitArchive(t, c)
+	key, err := archive.ReadKey(a.key)
+	require.NoError(t, err)
+	log, err := archive.Open(t.Context(), archive.Access{Location: archive.Location{URL: a.url}, Key: key})
+	require.NoError(t, err)
+	rig.Eventually(t, "the copy has added an entry before production could", func() bool {
+		names, err := log.List(t.Context(), "log", "")
+		require.NoError(t, err)
+		data, err := log.Get(t.Context(), slices.Max(names))
+		e := &wire.ArchiveEntry{}
+		require.NoError(t, errors.Join(err, e.UnmarshalVT(data)))
+		e.Number++
+		e.Pair[0].Revision += 1000
+		data, err = e.MarshalVT()
+		require.NoError(t, err)
+		return log.Put(t.Context(), fmt.Sprintf("log/%09d/%03d", e.Number/1000, e.Number%1000), data) == nil
+	})
+	awaitWarning(t, c, "is ahead of the")
+	require.NotNil(t, s.get("ana", "d"))
 }

@@ -292,8 +292,6 @@ type archiving struct {
 	isShut atomic.Bool
 	// isCompared says that the stores have been compared with the archive, which comes before this gateway's first answer.
 	isCompared atomic.Bool
-	// testifiedOf is the last head that a later comparison has put a store on hold for.
-	testifiedOf *wire.ArchiveEntry
 	// yielded has when each request to yield was first seen.
 	yielded map[string]time.Time
 
@@ -342,17 +340,10 @@ func (a *archiving) round(ctx context.Context) error {
 		}
 		return err
 	}
-	if head.Writer != a.Name && !a.mayTakeOver(a.heard) {
-		return nil
+	if head.Writer == a.Name || a.mayTakeOver(a.heard) {
+		return a.ship(ctx)
 	}
-	err := a.ship(ctx)
-	if _, isAhead := errors.AsType[aheadError](err); isAhead && head != a.testifiedOf {
-		if failure := a.holdIfAhead(ctx, head); failure != nil {
-			return errors.Join(err, failure)
-		}
-		a.testifiedOf = head
-	}
-	return err
+	return nil
 }
 
 // look learns the log's head.

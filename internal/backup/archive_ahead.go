@@ -56,34 +56,53 @@ func checkStoreNotAhead(ctx context.Context, s *operator.Session, head *wire.Arc
 	return checkLastChange(ctx, s, of, last, end)
 }
 
-// holdIfAhead is checkNotAhead for a gateway, which is then the archive's witness: it names the archive's last write to
-// each store that lacks that, and so puts it on hold. It returns nil once that is done, as it does if nothing is lost.
+// holdIfAhead has a starting gateway be the archive's witness: it names the archive's last write to each store, which goes
+// on hold if it lacks that. It returns nil once that is done.
+//
+// It does so only after a common start. Stores that have run on under a cleared gateway's eyes have lost nothing,
+// whatever a copy of their disks may have added to the archive.
 func (a *archiving) holdIfAhead(ctx context.Context, head *wire.ArchiveEntry) error {
-	for _, of := range token.Stores {
-		err := checkStoreNotAhead(ctx, a.Session, head, of)
-		if _, isAhead := errors.AsType[aheadError](err); isAhead {
-			err = a.testify(ctx, of, pairOf(head.Pair)[of])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// testify changes nothing if the store has already been put on hold for the loss of that point's history.
-func (a *archiving) testify(ctx context.Context, of token.Store, lost token.Point) error {
-	now, err := a.Fence(ctx, of)
+	stored, present, err := readClearance(ctx, a.Readers[token.Permissions])
 	if err != nil {
 		return err
 	}
-	// A copy of a store uses the same revisions and terms, so the point is given a term that none has.
-	witnessed := &wire.Point{History: lost.History, Revision: max(lost.Revision, now.Revision), Term: math.MaxUint64}
-	if err := operator.Retry(ctx, func() error { return a.Stores[of].Confirm(ctx, witnessed) }); err != nil {
+	for _, of := range token.Stores {
+		if stored != present && len(head.LastChanges) == len(token.Stores) {
+			if err := a.testify(ctx, of, head); err != nil {
+				return err
+			}
+		}
+	}
+	losses, err := readLosses(ctx, a.Session) // another gateway may have been first
+	if losses != [2]string{} {
+		a.lookout.noteWentBack(time.Now())
+	}
+	return err
+}
+
+// testify changes nothing if the store has already been put on hold for the loss of the head's history.
+func (a *archiving) testify(ctx context.Context, of token.Store, head *wire.ArchiveEntry) error {
+	end := pairOf(head.Pair)[of]
+	confirm := func(point *wire.Point) error {
+		return operator.Retry(ctx, func() error { return a.Stores[of].Confirm(ctx, point) })
+	}
+	now, err := a.Fence(ctx, of)
+	if err != nil || !token.SameOrigin(end.History, now.History) {
 		return err
 	}
-	a.lookout.noteWentBack(time.Now())
-	return nil
+	// A fence may lack a write that is committed and not yet acknowledged, so only the leader can say that a revision is lost.
+	if err := confirm(end.Wire()); err != nil {
+		return err
+	}
+	if now, err = a.Fence(ctx, of); err != nil || now.History != end.History {
+		return err
+	}
+	err = checkLastChange(ctx, a.Session, of, head.LastChanges[of], end)
+	if _, isAhead := errors.AsType[aheadError](err); !isAhead {
+		return err
+	}
+	// The store has that revision, with other writes. A copy uses the same terms too, so the point gets a term that none has.
+	return confirm(&wire.Point{History: end.History, Revision: max(end.Revision, now.Revision), Term: math.MaxUint64})
 }
 
 // checkLastChange returns an aheadError unless a change is the store's last up to a point. Copies of a store use the same
