@@ -149,12 +149,16 @@ func (l *loader) dueMoves() (lines []*picketv1.Document) {
 }
 
 func (l *loader) sendMoves(ctx context.Context, lines []*picketv1.Document) error {
-	for some := range slices.Chunk(lines, batchItems) {
+	send := func(some []*picketv1.Document) error {
 		_, err := patiently(ctx, l.cluster.PutDocuments, &picketv1.PutDocumentsRequest{
 			Documents: some, RequestId: rand.Text(),
 			Load: &picketv1.Load{Source: l.sourceName(), OnlyMoves: true, RestrictionsCopied: !l.isDenied, Rerunnable: true},
 		})
-		if l.noteWrite(err); err != nil {
+		l.noteWrite(err)
+		return err
+	}
+	for some := range slices.Chunk(lines, batchItems) {
+		if err := refusal.InHalves(some, send); err != nil {
 			return err
 		}
 	}

@@ -103,3 +103,27 @@ func TestAnImportDividesAWriteThatChangesTooMuch(t *testing.T) {
 		}
 	}
 }
+
+// A feed splits a long document with retracted text, and each part takes over all of its marks.
+func TestAnImportDividesMovesThatChangeTooMuch(t *testing.T) {
+	const parts = 7
+	s := newSite(t)
+	load := func(lines string) {
+		s.writeText("rows.jsonl", lines)
+		_, err := importer.Import(t.Context(), narrowSite{s}, []string{s.path("rows.jsonl")}, importer.Options{Source: "cms"})
+		require.NoError(t, err)
+	}
+	load(fmt.Sprintf(`{"id": "manual", "chunks": [{"text": %q}, {"text": "The rest of it."}]}`, arson))
+	require.NoError(t, s.Retract("manual", 0))
+	var split string
+	for i := range parts {
+		split += fmt.Sprintf(`{"id": "p%d", "chunks": [{"text": %q}, {"text": %q}], "moved_from": ["manual"], "moved_at": "2026-01-08T02:00:00Z"}`+"\n",
+			i, estimate(i), arson)
+	}
+	load(split)
+	require.Len(t, s.live(), parts)
+	for i := range parts {
+		require.Contains(t, s.shown(fmt.Sprint("p", i)), estimate(i))
+		require.NotContains(t, s.shown(fmt.Sprint("p", i)), "arson")
+	}
+}
