@@ -48,11 +48,7 @@ func (svc *Service) markRetracted(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		homeOf := func(string) int { return 0 }
-		if layout, err := svc.CurrentLayout(ctx); err == nil {
-			homeOf = layout.Home
-		}
-		svc.markFault.Store(overdueFault(debts.update(m.Unmarked(), svc.ownShare(), homeOf, time.Now())))
+		svc.markFault.Store(overdueFault(debts.update(m.Unmarked(), svc.ownShare(), svc.homeOf(ctx), time.Now())))
 		for batch, ok := debts.take(time.Now()); ok; batch, ok = debts.take(time.Now()) {
 			workers.Go(func() {
 				for batch, ok := batch, true; ok && ctx.Err() == nil; batch, ok = debts.take(time.Now()) {
@@ -88,7 +84,7 @@ func (svc *Service) markDocuments(ctx context.Context, ids []string, debts *debt
 	notes = slices.DeleteFunc(notes, func(note *wire.VersionCommand_Note) bool { return tooSoon[note.Id] })
 	free, costly := verdicts{notes, reindexed}.split()
 	svc.commitNotes(ctx, free)
-	if leave, ok := svc.pacing.admitVerdicts(timed, svc.Node.Name, reindexed, svc.Cluster.Config().Shards()); ok {
+	if leave, ok := svc.pacing.admitVerdicts(timed, svc.Node.Name, reindexed, svc.homeOf(ctx)); ok {
 		leave(svc.commitNotes(ctx, costly))
 	}
 	read = map[string]bool{}

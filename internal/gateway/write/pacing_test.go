@@ -59,17 +59,18 @@ func TestOnlyVerdictsThatMakeRowsWaitForTheIndex(t *testing.T) {
 	atOnce, cancel := context.WithCancel(t.Context())
 	cancel()
 	admits := func(costly ...string) bool {
-		leave, ok := p.admitVerdicts(atOnce, "legal", costly, []int{0})
+		leave, ok := p.admitVerdicts(atOnce, "legal", costly, byFirstLetter)
 		if ok {
 			leave(someRevision)
 		}
 		return ok
 	}
 	require.True(t, admits("a"))
-	require.False(t, admits("b"))
+	require.False(t, admits("a2"))
+	require.True(t, admits("b"), "another shard's wait for none of those")
 	require.True(t, admits())
 	p.Step(time.Now(), time.Second)
-	require.True(t, admits("b"))
+	require.True(t, admits("a2"))
 
 	notes := []*wire.VersionCommand_Note{{Id: "struck"}, {Id: "innocent"}, {Id: "struck"}}
 	free, costly := verdicts{notes, []string{"struck"}}.split()

@@ -2,10 +2,13 @@ package write
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/write/inflow"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -35,11 +38,24 @@ func (v verdicts) split() (free, costly []*wire.VersionCommand_Note) {
 
 // admitVerdicts waits for the turn of a caller's costly verdicts, and reports whether it came before ctx ended. With a context that
 // has ended, it admits those that needn't wait. leave must then be told where they were committed, if they were.
-func (p *pacing) admitVerdicts(ctx context.Context, caller string, costly []string, shards []int) (leave func(committed token.Point), ok bool) {
+//
+// Verdicts wait only for their own shards, and for earlier ones of the same shard, so a slow shard withholds no other's titles.
+func (p *pacing) admitVerdicts(
+	ctx context.Context, caller string, costly []string, homeOf func(id string) int,
+) (leave func(committed token.Point), ok bool) {
 	if len(costly) == 0 {
 		return func(token.Point) {}, true
 	}
-	turn := p.Enter(time.Now(), inflow.Flow{Caller: caller, Relabels: true}, putOverhead+p.workToReindex(costly))
+	var shards []int
+	for _, id := range costly {
+		shards = append(shards, homeOf(id))
+	}
+	slices.Sort(shards)
+	flow := inflow.Flow{Caller: caller, Relabels: true}
+	if shards = slices.Compact(shards); len(shards) == 1 {
+		flow.Caller = fmt.Sprint(caller, " on shard ", shards[0])
+	}
+	turn := p.Enter(time.Now(), flow, putOverhead+p.workToReindex(costly))
 	if turn == nil {
 		return nil, false
 	}
@@ -60,4 +76,15 @@ func (p *pacing) admitVerdicts(ctx context.Context, caller string, costly []stri
 		}
 		p.leave(put)
 	}, true
+}
+
+// homeOf returns a function that gives a document's shard. Without a layout that is 0 for all, which only makes more wait together.
+func (svc *Service) homeOf(ctx context.Context) func(id string) int {
+	layout := sync.OnceValues(func() (*fanout.Layout, error) { return svc.CurrentLayout(ctx) })
+	return func(id string) int {
+		if l, err := layout(); err == nil {
+			return l.Home(id)
+		}
+		return 0
+	}
 }

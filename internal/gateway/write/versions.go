@@ -223,7 +223,7 @@ func (svc *Service) tryRetract(
 	}
 	cancel()
 	cmd.Notes, _ = ready.split()
-	leave, isAdmitted := svc.pacing.admitVerdicts(brief, credential.Of(ctx).Name, ready.costly, svc.Cluster.Config().Shards())
+	leave, isAdmitted := svc.pacing.admitVerdicts(brief, credential.Of(ctx).Name, ready.costly, svc.homeOf(ctx))
 	if isAdmitted { // or else the costly ones are left to markRetracted
 		cmd.Notes = ready.notes
 		defer func() { leave(w.committed) }()
