@@ -94,7 +94,7 @@ func (s *departureShard) apply(e *edit) error {
 }
 
 func (d *departures) frozen(name string) *wire.Frozen {
-	owner := keys.FactPrefix(name)
+	owner := keys.AppendFactPrefix(make([]byte, 0, usualKeySize), keys.Principals, name)
 	return d.shard(owner).Frozen[string(owner)]
 }
 
@@ -125,10 +125,17 @@ type departureJudge struct {
 	grantees, principals []string
 	left                 []leftGroup
 	verdicts             map[string]bool
+	namings              map[naming]bool
+}
+
+// A naming is one record of exclusions, in a departure of some epoch.
+type naming struct {
+	exclusions string
+	epoch      int64
 }
 
 func (s *state) newDepartureJudge(user *access.User, time int64) *departureJudge {
-	j := &departureJudge{departures: &s.departures, time: time, verdicts: map[string]bool{}}
+	j := &departureJudge{departures: &s.departures, time: time, verdicts: map[string]bool{}, namings: map[naming]bool{}}
 	for _, p := range slices.Concat(user.Principals.Members, user.WallsOnly()) {
 		name := string(s.principals.name(id(p)))
 		owner := keys.FactPrefix(name)
@@ -139,6 +146,9 @@ func (s *state) newDepartureJudge(user *access.User, time int64) *departureJudge
 }
 
 func (j *departureJudge) keepsOut(name string) bool {
+	if stored := j.departures.frozen(name).GetDeparture(); stored != nil && !j.isNamedIn(stored) {
+		return false
+	}
 	verdict, isKnown := j.verdicts[name]
 	if !isKnown {
 		departure, epoch, isWhole := j.departures.resolve(name)
@@ -146,6 +156,20 @@ func (j *departureJudge) keepsOut(name string) bool {
 		j.verdicts[name] = verdict
 	}
 	return verdict
+}
+
+// isNamedIn reports whether a departure would keep the user out if it had no viewers. Departures that differ in their viewers
+// share that answer, so most users' rechecks read no viewers.
+func (j *departureJudge) isNamedIn(d *wire.Departure) bool {
+	return slices.ContainsFunc(d.Exclusions, func(name string) bool {
+		isNamed, isKnown := j.namings[naming{name, d.Epoch}]
+		if !isKnown {
+			layers := wire.LayersOf(name, j.departures.frozen)
+			isNamed = layers == nil || access.Departure{Exclusions: []wire.Layers{layers}}.KeepsOut(j.namedSince(d.Epoch), j.grantees, j.time)
+			j.namings[naming{name, d.Epoch}] = isNamed
+		}
+		return isNamed
+	})
 }
 
 // namedSince returns the user's principals, and those that they have left in an epoch or after it.
