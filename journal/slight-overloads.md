@@ -16,12 +16,24 @@ It then told the others that the caller was pressed. And after a burst, 1.1 over
 
 Rejected on paper: allowing more time the slighter the overload is. A gateway with a larger share would seem less overloaded, be allowed more, and take more still.
 
-So two links are gone: the narrow rate no longer sets the best one, and a slight overload no longer narrows anything. **The cost:** between 1 and 1.6 times the capacity answers take 0.6 s, or up to 2 s before refusals begin. They used to be quick, and a third fewer.
+So two links are gone: the narrow rate no longer sets the best one, and a slight overload no longer narrows anything. **The cost:** between 1 and 1.6 times the capacity answers take 0.6 to 0.9 s, or up to 2 s before refusals begin. They used to be quick, and a third fewer.
+
+## What a full link showed
+
+The host's speed swung by a factor of two within a run, so the index was put behind a link of 2,500 packets a second. A wide window that now stayed in use had three faults, which the model had lacked.
+
+| fault | change |
+| --- | --- |
+| A standing queue on the link raised the bare round trip, which widened the window, which lengthened the queue: answers took 2 to 4 s | The time without queueing counts for 100 ms at most there |
+| A widened window took in the queue for a second, so the overload seemed over, and searches waited in order again | It lasts while the window is half full |
+| Four times the lateness of a slow cluster allowed 0.6 s in a narrow window: 75% inside 1 s | That addition ends at 100 ms |
+
+Sizing every wide window by what is asked, with no overload, failed: after a stall, searches were held.
 
 ## Short queues that buy nothing
 
 Beside a disk whose audit trail took 60 to 100 ms, three times the capacity got 46 to 60% of it answered, and under 7% inside 80 ms. The slow disk left less time for the work, so the window was cut to its floor, in vain.
-The time after the work now counts as noise does: where answers would be late with no queue, more is allowed. In the model that took the rate from 0.63 to 0.99.
+The time after the work now counts as noise does: where answers would be late with no queue, more is allowed. In the model that took the rate from 0.63 to over 0.9.
 
 | the narrow window's floor, of the first rate | late joiners: the worst share inside 80 ms; the most unequal part | costly requests in time, at worst |
 | --- | --- | --- |

@@ -22,6 +22,8 @@ type batching struct {
 	pressed  atomic.Int64
 	// trail is how long an answer then waits for its gateway's disk.
 	trail time.Duration
+	// disguise is the share of each wait that passes for the bare round trip, as that of a link's standing queue does.
+	disguise float64
 }
 
 const batchingCapacity = 1000
@@ -63,7 +65,7 @@ func (b *batching) request(lane *Lane, into *tally) {
 	took := time.Duration(max(18+0.93*working, working) * float64(time.Millisecond))
 	time.Sleep(took)
 	b.working.Add(-1)
-	ticket.NoteRound(Round{Queueing: took, Timed: true, Pressed: isPressed})
+	ticket.NoteRound(Round{Queueing: time.Duration((1 - b.disguise) * float64(took)), Timed: true, Pressed: isPressed})
 	ticket.End()
 	if time.Sleep(b.trail); time.Since(began) <= time.Second {
 		into.inSecond.Add(1)
@@ -96,5 +98,14 @@ func TestABurstBesideASlowDiskKeepsItsRate(t *testing.T) {
 		during := b.offer(3, 10)
 		b.requests.Wait()
 		require.Greater(t, during.inSecond.Load(), int64(0.9*10*batchingCapacity))
+	})
+}
+
+func TestAStandingQueueDoesNotWidenItsOwnWindow(t *testing.T) {
+	simulateBatching(t, func(t *testing.T, b *batching) {
+		b.disguise = 0.6
+		b.offer(0.6, 3)
+		b.offer(1.2, 20)
+		require.Less(t, b.working.Load(), int64(1.1*batchingCapacity), "what is at work takes over a second")
 	})
 }

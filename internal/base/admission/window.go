@@ -22,6 +22,10 @@ import (
 // A window refuses nothing. journal/patient-admission.md and slight-overloads.md have the measurements.
 const (
 	wideQueueing, leastWide = 600 * time.Millisecond, 96
+	// mostWidening bounds how far what is asked for may count above the best rate: see wide.
+	mostWidening = 1.25
+	// The time without queueing counts up to mostUnqueued there. A queue that has stood for long passes for it, and would let itself grow.
+	mostUnqueued = 100 * time.Millisecond
 	// aimedTime is a median that leaves most answers inside 80 ms. The mean may be up to mostSkew times that.
 	aimedTime, mostSkew = 55 * time.Millisecond, 1.3
 	// A narrow window allows leastQueueing however long the rest takes.
@@ -29,7 +33,8 @@ const (
 	// A round is late if even its quickest fifth took longer than is allowed, since noise spares some requests. A stall
 	// makes one or two rounds late, and not lateRounds in a row.
 	lateBy, lateRounds = 1.25, 4
-	// lateWeight is how much more time is allowed, for each part by which answers would be late with no queue.
+	// lateWeight is how much more time is allowed, for each part by which answers would be late with no queue. Past
+	// shortWait it is 1, since a longer queue adds no rate, and has answers come in bunches that widen the window.
 	lateWeight = 4
 	// A narrow window keeps keptRate of the full rate up to lateBy times the time allowed, and leastRate of the first at any cost.
 	// Gateways measure those at different moments, so they may add up to more than the cluster can do.
@@ -81,6 +86,9 @@ type window struct {
 }
 
 func (w *window) hasRoom() bool { return w.size == 0 || float64(w.working) < w.size }
+
+// isHalfFull reports whether a wide window holds a queue of some hundred milliseconds.
+func (w *window) isHalfFull() bool { return !w.isNarrow && w.size > 0 && float64(w.working) > w.size/2 }
 
 func (w *window) isPressed() bool { return w.askedRate > farMore*w.bestRate }
 
@@ -163,7 +171,8 @@ func (w *window) measureTimes(lasted time.Duration) {
 func (w *window) allowedForNoise(spread float64) float64 {
 	noisy := min(w.healthy, spread+leastQueueing.Seconds()) + leastQueueing.Seconds()/2
 	// Where answers are late anyway, a short queue buys nothing.
-	return noisy + lateWeight*max(0, noisy+w.after-lateBy*aimedTime.Seconds())
+	late := noisy + w.after - lateBy*aimedTime.Seconds()
+	return noisy + max(0, late, min(lateWeight*late, shortWait.Seconds()))
 }
 
 func (w *window) resize(now time.Time) {
@@ -199,10 +208,10 @@ func (w *window) resize(now time.Time) {
 // excess to one, which would then seem pressed.
 func (w *window) wide() float64 {
 	rate := w.bestRate
-	if w.overloads {
-		rate = min(max(rate, w.askedRate), farMore*rate)
+	if w.overloads && !w.isNarrow {
+		rate = min(max(rate, w.askedRate), mostWidening*rate)
 	}
-	return max(leastWide, rate*(w.unqueued+wideQueueing.Seconds()))
+	return max(leastWide, rate*(min(w.unqueued, mostUnqueued.Seconds())+wideQueueing.Seconds()))
 }
 
 // partOf returns the weight of a round in a moving mean.
