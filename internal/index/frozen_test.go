@@ -20,7 +20,8 @@ func TestNodesFollowAndLoadFrozenRecords(t *testing.T) {
 		return &wire.Op{Key: keys.FrozenKey(name), Value: encoded}
 	}
 	revoked := func(isLifted bool) *wire.Op {
-		return record(revocation, &wire.Frozen{Rules: &wire.FrozenRules{Rules: []*wire.FrozenRule{{Principal: "user:ana", Lifted: isLifted}}}})
+		rules := []*wire.FrozenRule{{Principal: "user:ana", Lifted: isLifted}}
+		return record(revocation, &wire.Frozen{Rules: &wire.FrozenRules{Holder: "folder:old", Rules: rules}})
 	}
 	w.put("moved", shard0...)
 	w.put("open", shard0...)
