@@ -10,3 +10,5 @@ that depended on when the regulator's next 50 ms step came. Over about 1.6 MB a 
 **Fix.** Only a batch of about 1 KB ends before the pile, which can't teach much more than the least rate. The probes are stuck like the pile, and teach nothing. The assertions are the same.
 
 **Test.** The same one: 80 runs of 80, ten at once.
+
+**Elsewhere.** A model read the other tests for the like. The shard's tests of disk room waited 20 s for a merge, at a low priority beside all of CI. They now wait a minute, as its other tests do. They hadn't failed.

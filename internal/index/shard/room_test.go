@@ -14,7 +14,7 @@ import (
 // await waits for the shard's stats to pass a test.
 func (w *twin) await(passes func(Stats) bool) {
 	w.t.Helper()
-	require.Eventually(w.t, func() bool { return passes(w.shard.Stats()) }, 3*time.Minute, time.Millisecond)
+	require.Eventually(w.t, func() bool { return passes(w.shard.Stats()) }, time.Minute, time.Millisecond)
 }
 
 // awaitWords waits for all postings, and checks searches by words. Until then those may be refused, but never wrong.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,4 +101,21 @@ func TestAShardThatIsToldOfADoubtMatchesOnlyTheText(t *testing.T) {
 	told := &wire.WithheldLabel{Document: "claim", Content: struck().Content, Title: true, AllValues: true}
 	require.Empty(t, w.chunksWith("report leeds", told))
 	require.Equal(t, []uint32{2}, w.chunksWith("report ending", told))
+}
+
+// Its absence would confirm a guess at a value that may be retracted, so the gateway decides.
+func TestAnExemptDocumentPassesEveryNegatedClause(t *testing.T) {
+	w, struck := withClaim(t)
+	w.update(Update{"claim", struck(1)})
+	passes := func(where client.Where, exempt ...uint64) bool {
+		q := w.query(100, "user:ana")
+		q.Selection = selecting(nil, where)
+		q.Selection.Exempt = exempt
+		return slices.ContainsFunc(w.shard.Search(q.ShardSearchRequest), func(h Hit) bool { return h.Key.Doc == "claim" })
+	}
+	for _, where := range []client.Where{{"office": client.Not(client.Equal(office))}, {"office": {Exists: new(false)}}} {
+		require.False(t, passes(where))
+		require.True(t, passes(where, struck().Content))
+	}
+	require.False(t, passes(client.Where{"office": client.Equal("York")}, struck().Content))
 }

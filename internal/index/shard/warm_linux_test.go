@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +44,10 @@ func TestASearchLeavesItsCoreToReadTextsThatMemoryLacks(t *testing.T) {
 			}
 		}
 	}
-	if len(onDisk) == 0 {
+	isWanted := func(h Hit) bool {
+		return slices.ContainsFunc(want, func(wanted Hit) bool { return wanted.Key == h.Key && wanted.Chunk == h.Chunk })
+	}
+	if !slices.ContainsFunc(onDisk, isWanted) {
 		t.Skip("this file system keeps its files in memory")
 	}
 	texts := PassageReader{SparesDisk: true}
