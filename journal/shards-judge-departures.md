@@ -30,3 +30,11 @@ Old ids that 0.3.1 left in service were listed in the same way. A shard now take
 - Every index node holds all frozen records, as hashes of about 16 bytes a rule, and hears of changes of membership, which it drops.
 - The rule for departures is written a third time. The shard's twin checks it, and a test fails when a record gains a field.
 - A user whom documents' departures hide from, each different, still pays a verdict for each matching document, as she pays a lookup for each wall.
+
+Median times in ms on two shards, of one run each on busy cores. A count's innocent user paid 100 for the last row, at the gateway, whose recheck now skips the viewers of departures that don't name her. That was not timed again.
+
+| what has moved | before: a common word; a rare one; a vector | kept out | innocent |
+| --- | --- | --- | --- |
+| One folder of 2M chunks | 40; 2.8; 7.6 | 3.6; 3.6; 3.6 | 46; 3.9; 6.7 |
+| 10,000 folders, each with its own viewer | 26; 4.1; 5.7 | 13; 3.7; 9.9 | 21; 2.8; 4.5 |
+| 40,000 documents, each with its own viewer | 24; 4.5; 6.9 | 17; 2.5; 13 | 23; 4.1; 5.3 |

@@ -42,3 +42,17 @@ The time after the work now counts as noise does: where answers would be late wi
 | 0.8 | 0.83; 43% | 0.79 |
 
 Those aim at a median of 55 ms. At 58, as before, the late joiners' worst was 0.77 to 0.79.
+
+## Real processes, in turn
+
+Three gateways and four shards behind that link, by words, with a capacity of about 660 a second. A search takes 250 ms there at any load, so none is inside 80 ms.
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| 1.12 times the capacity, where 11% must go: refused | 16%, 16%, and 5% with nearly all answers later than 1 s | 14%, 13%, 12% |
+| the same: of the capacity, inside 1 s | 92%, 63%, 9% | 69%, 67%, 67% |
+| three times: of the capacity, inside 1 s | 98%, 96%, 0% | 93%, 95%, 95% |
+| then back to the healthy p99 in | 1 s, 1 s, not in 4 s | 1 s each |
+
+**With processors as the limit, nothing is proved.** On two busy cores the capacity moved by a factor of two within a run. At 1.15 times, 0.4.0 lost 7, 0 and 0%, and this design, before the link's three changes, lost 9, 31 and 16%.
+At three times, 0.4.0 had 64 to 86% inside 1 s and 7 to 28% inside 80 ms, and that version 37 to 74% and 0 to 15%. The final version was not run there. Half of the capacity inside 80 ms is shown only in the model.
