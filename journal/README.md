@@ -44,11 +44,14 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Stores and clusters
 
+- [A connector writes in its turn](a-connector-writes-in-its-turn.md)
 - [A gateway's packets, on machines of their own: a miss](a-gateways-packets.md)
+- [A joiner waits for the shares](a-joiner-waits-for-the-shares.md)
 - [One command for a lost host](a-lost-host.md)
 - [A pod for each node](a-pod-for-each-node.md)
 - [A share waits for its directories](a-share-waits-for-its-directories.md)
 - [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
+- [Applying ordinary writes faster](applying-faster.md)
 - [What a write and an idle node cost](background-and-messages.md)
 - [Beginning 0.4.1: protocol 9, the saved data, and the list of bugs](beginning-0.4.1.md)
 - [Bugs found by the tests against real processes](bugs-e2e.md)
@@ -99,6 +102,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A revoked row stays out for 30 days after it has gone](a-revoked-row-waits-thirty-days.md)
 - [An export has its pins whole](an-export-has-its-pins-whole.md)
 - [An export keeps leavers out, and a lift chooses them as it would their copies](an-export-keeps-leavers-out.md)
+- [Asking the controller for logins](asking-for-logins.md)
 - [What does a sync do with a row that it can't read?](bad-rows.md)
 - [What holds up a store's small writes](bulk-beside-revocations.md)
 - [Only a person or `lift` ends another source's claim](claims-of-sources.md)
@@ -106,8 +110,10 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Revocations and ends are frozen where they stood](departures.md)
 - [Judging logins across a trust](judging-logins-across-a-trust.md)
 - [Leads that testers of 0.4.1 had no time for](leads-of-0.4.1.md)
+- [No removal is too large to save](leavers-of-wide-groups.md)
 - [Leaving a group that has many walls](leaving-a-walled-group.md)
 - [Limits on grants: until, inherit false and requires](limits-on-grants.md)
+- [A move after a revoked or ended membership](moves-after-a-revoked-membership.md)
 - [One way for a source to agree to a revocation](one-way-to-agree.md)
 - [A folder's revocations, and text that leaves it](revocations-of-folders.md)
 - [Revocations travel with replies](revocations-with-replies.md)
@@ -140,12 +146,16 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A neglected queue must not hold up a store](neglected-queue.md)
 - [One gate for every change by a feed](one-gate-for-feeds.md)
 - [Links between ids in the permission store](permission-links.md)
+- [Shards judge departures](shards-judge-departures.md)
 - [Moved folders: an outline, and a copy of the strays](strays.md)
 - [The server says which file is which](the-server-says-which-file-is-which.md)
+- [The version store's budget](the-version-stores-budget.md)
+- [A move writes what it moves](what-a-move-writes.md)
 
 ## Imports and review
 
 - [Alike files](alike-files.md)
+- [An equal part for whoever is taken for the flood](an-equal-part.md)
 - [An unattended share](an-unattended-share.md)
 - [Both sides of a guess](both-sides-of-a-guess.md)
 - [Bugs found by reading the code against its libraries](bugs-review.md)
@@ -246,6 +256,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## The index and its content
 
+- [A doubt changes no rows](a-doubt-changes-no-rows.md)
 - [An index node near its memory limit](an-index-node-near-its-memory-limit.md)
 - [Asking before erasing](asking-before-erasing.md)
 - [Bugs found in the index](bugs-index.md)
@@ -286,6 +297,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Paused shards, heavy callers and steps in load](stalls-and-heavy-callers.md)
 - [When to fetch only the winners' text](text-of-the-winners.md)
 - [A small transport of our own between nodes](transport.md)
+- [When a node is warm, and when it almost fits](warm-and-almost-fitting.md)
 - [Zeroing files before they are unlinked](zeroing-removed-files.md)
 
 ## Load and overload
@@ -310,6 +322,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Admission that waits out stalls](patient-admission.md)
 - [Small tables for what most users see, and why a node was slower than its benchmark](popular-tables.md)
 - [A gateway's processors, and the cost of a reissue](processors-of-a-gateway.md)
+- [A slight overload keeps its wide window](slight-overloads.md)
 - [The rest of the tail at full size](tail-at-full-size.md)
 - [What is left of the churn's cost: two small gains, and a miss](what-is-left-of-the-churn.md)
 - [What the rules of 0.4.0 cost a search and a revocation](what-the-rules-cost.md)
@@ -319,6 +332,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 ## Backups and recovery
 
 - [A touch makes a version, but no new edition](a-touch-is-no-new-edition.md)
+- [A write in the restored cluster is not the later one](a-write-here-is-not-the-later-one.md)
 - [What a backup of 0.3.0 has counts as having left every folder that keeps someone out](an-old-backups-things-are-untraced.md)
 - [The archive acts on nothing that is missing](archive-and-absence.md)
 - [A restore to a time keeps every later restriction, and not only those that still stand](archive-check.md)

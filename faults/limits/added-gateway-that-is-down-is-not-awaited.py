@@ -1,5 +1,6 @@
 """Every node but a gateway that was added later goes back to an older disk and reboots, while that gateway is down.
 The others serve what it has revoked, until it is back.
+An archive that can be reached, and has the lost write, prevents that.
 
 Promise 10. Cause: no disk or memory that is up has heard of that gateway. CONTROL=1 reboots no machine.
 """

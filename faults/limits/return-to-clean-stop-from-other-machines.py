@@ -1,5 +1,6 @@
 """After a clean stop the cluster runs from copies on other machines, and returns to the first disks, with no reboot.
 The only gateway that knows better is down, and a revoked document is served until it is back.
+An archive that can be reached, and has the lost write, prevents that.
 
 Promise 10. Cause: nothing that is up can tell this from a clean restart with one of three gateways dead.
 

@@ -8,6 +8,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 - [An abandoned patch replaced a later one](abandoned-patch-replaces-later-patch.md)
 - [abandoned-preview-blocks-listings](abandoned-preview-blocks-listings.md)
+- [An abandoned put replaced a later one](abandoned-put-replaced-a-later-one.md)
+- [An account that was locked for good was still served](account-locked-for-good-is-still-served.md)
 - [An amount matched its groups of digits](amount-matches-its-groups-of-digits.md)
 - [Any issuer passed for Entra](any-issuer-passes-for-entra.md)
 - [The retention deleted the last sound snapshot](archive-prunes-last-sound-snapshot.md)
@@ -23,6 +25,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A damaged fence let the old cluster serve](damaged-last-entry-unfences-old-cluster.md)
 - [deleted-file-is-served-from-recycle-bin](deleted-file-is-served-from-recycle-bin.md)
 - [deletion-that-overtakes-its-document-is-forgotten](deletion-that-overtakes-its-document-is-forgotten.md)
+- [A drill was told to stop production](drill-was-told-to-stop-production.md)
 - [earlier-source-keeps-deleted-row-served-for-good](earlier-source-keeps-deleted-row-served-for-good.md)
 - [east-asian-date-is-served-as-number](east-asian-date-is-served-as-number.md)
 - [empty-permissions-file-withdraws-all-documents](empty-permissions-file-withdraws-all-documents.md)
@@ -48,11 +51,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A JSON put within the limits was refused](json-put-within-limits-is-refused.md)
 - [keep-superseded-put-needs-permission-store](keep-superseded-put-needs-permission-store.md)
 - [large-attached-workbook-takes-its-mail-with-it](large-attached-workbook-takes-its-mail-with-it.md)
+- [A late batch lost the expiry of an unknown row](late-batch-lost-the-expiry-of-an-unknown-row.md)
 - [late-export-withdraws-row-that-a-later-batch-has-given](late-export-withdraws-row-that-a-later-batch-has-given.md)
 - [A late load undid one that changed nothing](late-load-after-unchanged-load.md)
+- [A late numbered line undid an emptying](late-numbered-line-undid-an-emptying.md)
 - [A late write undid a patch that changed nothing](late-patch-undoes-patch-that-changed-nothing.md)
 - [A late put undid a load that changed nothing](late-put-undoes-unchanged-load.md)
 - [A load ignored an unchanged document's conditions](load-ignores-expected-version.md)
+- [A mirror that had just loaded misdated a withheld value](loaded-mirror-misdates-a-withheld-value.md)
 - [A long Word table took minutes](long-word-table-is-quadratic.md)
 - [One search over many keys of metadata took 10 s](many-metadata-keys.md)
 - [`/mcp` took an ID token](mcp-takes-id-token.md)
@@ -62,6 +68,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [nudged-figure-becomes-superscript](nudged-figure-becomes-superscript.md)
 - [An old gateway refuses a long page token](old-gateway-refuses-long-page-token.md)
 - [old-line-without-text-withdraws-newer-version](old-line-without-text-withdraws-newer-version.md)
+- [An older batch beside an export kept a dropped row](older-batch-beside-an-export-kept-a-dropped-row.md)
+- [One of three equal keys was crowded out](one-of-three-equal-keys-is-crowded-out.md)
 - [outlook-file-without-unicode-is-garbled](outlook-file-without-unicode-is-garbled.md)
 - [The pages of a corrected search ended early](pages-of-corrected-search-end-early.md)
 - [A patch between pages repeated results](patch-between-pages-repeats-results.md)
@@ -81,6 +89,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A restriction that was noted during a release was never applied](restriction-noted-during-release-is-never-applied.md)
 - [A preview omitted what a retraction would reach](retract-preview-omits-documents-that-go.md)
 - [retracted-cell-returns-in-row-like-prose](retracted-cell-returns-in-row-like-prose.md)
+- [Samba kept the deny of a group that a user had left](samba-keeps-deny-of-group-that-was-left.md)
 - [signed-attachment-locks-whole-mail](signed-attachment-locks-whole-mail.md)
 - [A slow put that is abandoned quickly replaces a later one](slow-abandoned-put-replaces-later-put.md)
 - [One slow clock had kept versions dropped early](slow-clock-drops-kept-versions.md)
@@ -89,6 +98,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A file with an old footer took the restrictions of all that had dropped it](straggler-takes-all-restrictions.md)
 - [textless-line-makes-create-only-put-fail](textless-line-makes-create-only-put-fail.md)
 - [Beside patches, the total disagreed with the results](total-disagrees-with-results-beside-patches.md)
+- [A trust that the other domain had ended still served](trust-ended-by-other-domain-still-serves.md)
+- [Two directories that started together merged namesakes](two-directories-started-together-merge-namesakes.md)
 - [A repeat of an unchanged load undid a correction](unchanged-load-forgets-request-id.md)
 - [A file that is undeleted beside a mirror is hidden](undeleted-file-beside-mirror-is-hidden.md)
 - [Steady writes to stores that were far apart starved reads](unstamped-writes-starve-reads.md)
@@ -97,10 +108,12 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A watch missed ends after `reset-clock`](watch-misses-ends-after-reset-clock.md)
 - [word-after-general-is-dropped](word-after-general-is-dropped.md)
 - [workbook-with-long-sheet-name-is-called-damaged](workbook-with-long-sheet-name-is-called-damaged.md)
+- [A write without a request id was applied twice](write-without-a-request-id-was-applied-twice.md)
 
 ## Stores and clusters
 
 - [A gateway that the old disks didn't list was no witness](added-gateway-is-no-witness-after-return.md)
+- [`--windows` opened a folder that was closed on Samba's disk](advice-to-pass-windows-opens-closed-folder.md)
 - [Bare puts waited for a hung follower](bare-puts-wait-for-hung-follower.md)
 - [A bare write failed when the leader restarted](bare-write-fails-when-leader-restarts.md)
 - [catch-up-counts-replaced-replica](catch-up-counts-replaced-replica.md)
@@ -110,11 +123,15 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A clean restart needed one certain peer](clean-restart-needs-one-certain-peer.md)
 - [A replica that stops beside a dead peer needs the other (open)](clean-stop-beside-dead-peer-needs-the-other.md)
 - [A clean stop in turn waited for a dead replica](clean-stop-in-turn-waits-for-dead-replica.md)
+- [A connector's fast clock kept a dead share open](connectors-fast-clock-keeps-dead-share-open.md)
 - [A crash during a repair stopped the store](crash-during-repair-stops-store.md)
 - [A cut file postponed an end](cut-offset-postpones-end.md)
 - [date-in-named-zone-is-taken-for-utc](date-in-named-zone-is-taken-for-utc.md)
 - [A wait for a dead gateway was blamed on the version store](dead-gateway-stops-restarted-cluster.md)
+- [The deny of a group above a hidden one was lost](deny-of-nested-hidden-group-is-lost.md)
+- [An edit served old text after a lost state, while the directory was down](edit-serves-old-text-after-lost-state-while-directory-is-down.md)
 - [An edit that kept size and date gave new readers the old text](edit-that-keeps-size-and-date-serves-old-text.md)
+- [An emptied file stopped its whole share](emptied-file-stops-its-whole-share.md)
 - [A store whose disks are all slow elects no leader](equally-slow-disks-elect-no-leader.md)
 - [Failed closings went unsaid during a long pass](failed-closings-are-swallowed-in-a-long-pass.md)
 - [A fast leader makes a release skip lost retractions](fast-leader-makes-release-skip-lost-retraction.md)
@@ -126,7 +143,9 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A frozen controller sent a stale decision](frozen-controller-sends-stale-decision.md)
 - [A gateway on a slow link never got a large write](gateway-on-slow-link-never-gets-large-write.md)
 - [A store's or gateway's host can shut a node out (open)](gateways-host-retires-another-node.md)
+- [A group with Authenticated Users opened files to all](group-with-authenticated-users-opens-to-all.md)
 - [A hold lost a retracted chunk that two replicas still had](hold-copies-from-repaired-replica.md)
+- [A joiner read a file that was closed to her new group](joiner-reads-file-closed-to-her-new-group.md)
 - [keep-superseded-refuses-repair-put](keep-superseded-refuses-repair-put.md)
 - [A large document couldn't be read over a slow link](large-document-unreadable-on-slow-link.md)
 - [A large read waited for a replica that was cut off in mid-reply](large-read-waits-for-silent-replica.md)
@@ -138,21 +157,27 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A deaf leader gave way again and again, to nobody](leader-gives-way-to-nobody.md)
 - [A leader that could not send entries stayed the leader](leader-that-cannot-replicate-stays-leader.md)
 - [A leader whose links stuck in turn stayed the leader](leader-with-staggered-stuck-links-stays.md)
+- [A key with lift passed for the connector](lift-key-passes-for-the-connector.md)
 - [A link served the files of a closed folder](link-serves-files-of-closed-folder.md)
 - [A gateway with a lossy link deposed healthy leaders](lossy-gateway-deposes-healthy-leader.md)
 - [A replica hung if its spare logs were deleted](missing-spare-log-hangs-replica.md)
 - [A move gave one zone every voter](move-after-repair-gives-zone-every-voter.md)
 - [A new gateway sent fields that old stores lack](new-gateway-sends-fields-that-old-stores-lack.md)
 - [A gateway with an empty disk asked for `upgrade finalize`](new-gateway-serves-under-oldest-protocol.md)
+- [An object entry left Samba on a file's earlier rules](object-entry-leaves-samba-on-earlier-rules.md)
 - [A mirror outlived the odd replica that it came from](odd-replica-outlived-by-a-mirror.md)
 - [One setting undid the others](old-directory-undoes-other-settings.md)
 - [Release 0.2.0 opened upgraded data](old-release-opens-upgraded-data.md)
 - [A wrong leader's clock moves `restore --to` within an outage](outage-and-wrong-leader-move-restore-to.md)
+- [An overtaken connector reopened a closed file](overtaken-connector-reopens-closed-file.md)
+- [OWNER RIGHTS of a group opened what Samba refuses](owner-rights-of-group-open-what-samba-refuses.md)
 - [Prices after a label with a digit were missed](prices-after-label-with-digit-are-missed.md)
 - [A put before the fork reused a lost version's number](put-before-fork-reuses-version.md)
 - [A Python write waited for ever on a dead connection](python-write-waits-on-dead-connection.md)
+- [A quick replica beside slow disks blocked every election](quick-replica-blocked-every-election.md)
 - [A reboot after a peer's clean stop waits for that peer (open)](reboot-after-peers-clean-stop-waits.md)
 - [A rejoined replica blocked every election](rejoined-replica-blocks-every-election.md)
+- [A release froze a connector's lease](release-froze-a-connectors-lease.md)
 - [release-gives-up-held-version-that-returns](release-gives-up-held-version-that-returns.md)
 - [Repair chose a spare whose disk was read-only](repair-chooses-read-only-spare.md)
 - [Repair chose a spare whose disk was full](repair-chooses-spare-with-full-disk.md)
@@ -189,15 +214,19 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A struck cell shifted its row](struck-cell-shifts-columns.md)
 - [A store's transfer of state needed hard links](transfer-needs-hard-links.md)
 - [upgraded-replicas-disagree-on-held-copy](upgraded-replicas-disagree-on-held-copy.md)
+- [Users could not rename what the connector was reading](users-cannot-rename-while-connector-reads.md)
 - [A gateway that woke from a pause refused with NO_MAJORITY](waking-gateway-refuses-for-no-majority.md)
 - [A black box in Word spared a short paragraph](word-black-box-spares-short-paragraph.md)
+- [A Parquet expiry with a zone of its own was postponed](zoned-parquet-expiry-was-postponed.md)
 
 ## Permissions
 
+- [A team could not be taken out of a widely walled group](a-team-could-not-leave-a-widely-walled-group.md)
 - [An abandoned put behind a proxy lifted an expiry](abandoned-put-behind-proxy-lifts-expiry.md)
 - [An abandoned put lifted a later put's expiry](abandoned-put-lifts-expiry-of-later-put.md)
 - [advised-reinstate-serves-clause-retracted-before-loss](advised-reinstate-serves-clause-retracted-before-loss.md)
 - [The advised end of a doubt lifted newer retractions](advised-reinstate-unknown-lifts-new-retractions.md)
+- [`audit changes` lacked the revocation of a dropped row](audit-changes-lacked-a-revocation-of-a-dropped-row.md)
 - [What an authoritative source took out of its private folder shed a revocation above it](authoritative-private-folder-sheds-revocation.md)
 - [Bad row during move lifts viewers end](bad-row-during-move-lifts-viewers-end.md)
 - [Bad row skips move away from ended viewer](bad-row-skips-move-away-from-ended-viewer.md)
@@ -221,6 +250,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - ["Grant back" dropped a grant's end](console-grants-back-without-end.md)
 - [The console says "Granted" for a grant that gives nothing](console-says-granted-past-its-end.md)
 - ["Grant back" gave nothing back after "Send again" had lost its reply too](console-send-again-loses-grant-back.md)
+- [A contractor who joined the staff was shut out, unlisted](contractor-who-joined-staff-was-shut-out-unlisted.md)
 - [copied-batch-brings-back-numbered-row-that-a-sync-dropped](copied-batch-brings-back-numbered-row-that-a-sync-dropped.md)
 - [copied-claim-wholly-rewritten-sheds-wall](copied-claim-wholly-rewritten-sheds-wall.md)
 - [A copy of an old feed lifted an expiry](copied-jsonl-lifts-expiry.md)
@@ -247,6 +277,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [directory-words-for-disabled-still-grant](directory-words-for-disabled-still-grant.md)
 - [A draft shed its wall though it kept its name](draft-moved-under-same-name-sheds-wall.md)
 - [A draft that returned with a new date shed its wall](draft-redated-after-a-gap-sheds-wall.md)
+- [A dropped wall was not listed under a user's new name](dropped-wall-was-not-listed-under-a-new-name.md)
+- [Each move kept a copy of a folder's viewers](each-move-kept-a-copy-of-a-folders-viewers.md)
 - [Edited advice, taken early beside a footer, shed its wall](edited-advice-taken-early-beside-footer-sheds-wall.md)
 - [Edited advice that is taken early sheds its wall](edited-advice-taken-early-sheds-wall.md)
 - [election-after-restore-loses-later-grants](election-after-restore-loses-later-grants.md)
@@ -282,6 +314,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [first-row-skipped-as-title](first-row-skipped-as-title.md)
 - [A flipped bit in an operator's cluster.json revoked a healthy node](flipped-bit-in-operators-file-ends-node.md)
 - [flood-of-searches-holds-up-another-keys-revocations](flood-of-searches-holds-up-another-keys-revocations.md)
+- [A folder that was caught on its way to another share lost its wall](folder-caught-on-its-way-to-another-share-loses-its-wall.md)
 - [A folder key's early grant locked it out of a new file](folder-key-locks-itself-out-by-its-own-grant.md)
 - [A folder key's sync saved no wall while the version store was down](folder-keys-sync-saves-no-wall-while-versions-down.md)
 - [A folder that was made on the server's disk lost its wall](folder-made-on-disk-loses-its-wall-when-renamed.md)
@@ -297,6 +330,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [grant-above-moved-files-stalls-store](grant-above-moved-files-stalls-store.md)
 - [grant-above-renamed-folder-hides-it](grant-above-renamed-folder-hides-it.md)
 - [A grant after a move readmits a revoked viewer](grant-after-move-readmits-revoked-viewer.md)
+- [A cluster on hold refused SCIM's renames](held-cluster-refused-scims-renames.md)
 - [held-move-misses-folder-wall](held-move-misses-folder-wall.md)
 - [After a late catch-up, a held return to a folder missed the wall of the sync that ended it](held-return-misses-wall-as-it-leaves.md)
 - [A gateway that was held up dated a write late](held-up-gateway-dates-a-write-late.md)
@@ -326,6 +360,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A later end at a former folder walled off a reader](later-end-at-former-folder-walls-off-reader.md)
 - [A later export left a parent that an earlier one had pinned](later-export-leaves-pinned-parent.md)
 - [Leaver of heavily walled group stalls store](leaver-of-heavily-walled-group-stalls-store.md)
+- [Leavers of a widely nested team stopped all revocations](leavers-of-a-widely-nested-team-stopped-revocations.md)
 - [leavers-old-name-closes-newcomer](leavers-old-name-closes-newcomer.md)
 - [Letters with random names took a deleted one's wall](letters-with-random-names-take-deleted-ones-wall.md)
 - [lift-all-ends-live-wall-of-other-spelling](lift-all-ends-live-wall-of-other-spelling.md)
@@ -365,10 +400,13 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A move out of a folder that then goes undoes a subfolder's revocation](move-out-of-emptied-folder-undoes-revocation.md)
 - [move-out-of-revoked-folder-times-out](move-out-of-revoked-folder-times-out.md)
 - [A short cell that moves alone sheds its wall](moved-short-cell-sheds-wall.md)
+- [Moves from a widely shared folder stalled revocations](moves-from-a-widely-shared-folder-stalled-revocations.md)
+- [A namesake in another share depended on the order of passes](namesake-in-another-share-depends-on-order-of-passes.md)
 - [near-header-is-taken-for-title](near-header-is-taken-for-title.md)
 - [nested-not-kills-gateway](nested-not-kills-gateway.md)
 - [A new contract takes a wall by one stock clause](new-contract-takes-wall-by-one-stock-clause.md)
 - [A new letter with another reference takes a deleted one's wall](new-letter-with-other-reference-takes-wall.md)
+- [A new matter from a template was closed in silence](new-matter-from-template-is-closed-in-silence.md)
 - [A new report took the wall of a scan in its claim](new-report-takes-wall-of-scan-in-its-claim.md)
 - [newcomer-takes-leavers-spelling](newcomer-takes-leavers-spelling.md)
 - [The newest report takes the wall of the oldest](newest-report-takes-deleted-oldests-wall.md)
@@ -404,8 +442,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An export that was loaded again hid a scan after OCR](reloaded-export-hides-scan-after-ocr.md)
 - [A reloaded export hid a scan that has a viewer](reloaded-export-hides-scan-with-viewer.md)
 - [rename-back-lifts-feeds-suspension](rename-back-lifts-feeds-suspension.md)
+- [A rename granted what a catch-up had added only for its walls](rename-granted-a-catch-ups-stand-in.md)
 - [A claim that was renamed and wholly rewritten shed its wall](renamed-claim-wholly-rewritten-sheds-wall.md)
 - [A scan lost its wall when its folder was renamed](renamed-folder-drops-wall-of-scan.md)
+- [A renamed member escaped her group's wall after a restore](renamed-member-escaped-a-wall-after-a-restore.md)
 - [An empty subfolder lost its wall in a rename](renamed-parent-drops-subfolder-wall.md)
 - [renumbered-claim-without-text-stops-sync](renumbered-claim-without-text-stops-sync.md)
 - [Reordered cut export ends pin](reordered-cut-export-ends-pin.md)
@@ -426,6 +466,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A return let in a revoked viewer whom the folder got as the document left](return-to-folder-opened-as-it-left.md)
 - [A return to a folder that had moved shed a revocation](return-to-moved-origin-sheds-revocation.md)
 - [reversed-nesting-blocks-every-sync](reversed-nesting-blocks-every-sync.md)
+- [A revocation waited for a date](revocation-waited-for-a-date.md)
 - [revocation-waits-behind-every-queued-grant](revocation-waits-behind-every-queued-grant.md)
 - [A revocation under a file's old id didn't say that its user still read the file](revoke-under-old-id-hides-remaining-access.md)
 - [A broad group's revocation hides a moved file from everybody](revoked-broad-group-hides-moved-file-from-all.md)
@@ -475,13 +516,16 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A shift of walled ids held up revocations](shift-of-walled-ids-blocks-revocations.md)
 - [A shift of ids spread one wall to all later ids](shift-spreads-one-wall-to-all-later-ids.md)
 - [A short stall let an abandoned write in](short-stall-lets-abandoned-write-in.md)
+- [SID history opened what Samba refuses](sid-history-opens-what-samba-refuses.md)
 - [A feed named an id that it had skipped, and the document lost its wall](skipped-id-named-later-loses-wall.md)
 - [slow-survivor-stops-all-revocations](slow-survivor-stops-all-revocations.md)
+- [A sorted search left a typo beside a grant](sorted-search-left-a-typo-beside-a-grant.md)
 - [source-other-names-is-not-reserved](source-other-names-is-not-reserved.md)
 - [Parts of a long file lost its walls](split-of-long-file-drops-walls.md)
 - [A stale file took back text that only grants had closed](stale-file-takes-back-text-closed-by-grants.md)
 - [A stale note beside a proof lost a revocation](stale-note-beside-proof-loses-revocation.md)
 - [stale-sync-refiles-in-open-folder](stale-sync-refiles-in-open-folder.md)
+- [A suspension missed a renamed account](suspension-misses-renamed-account.md)
 - [sync-before-import-forgets-revoked-parent](sync-before-import-forgets-revoked-parent.md)
 - [sync-before-import-walls-folders-own-team](sync-before-import-walls-folders-own-team.md)
 - [sync-fails-every-night-after-temp-leaves](sync-fails-every-night-after-temp-leaves.md)
@@ -508,6 +552,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [upgrade-pins-feeds-suspension-of-spelling](upgrade-pins-feeds-suspension-of-spelling.md)
 - [The first permission write after an upgrade could never be saved](upgrade-write-copies-every-wall.md)
 - [A sentence that 0.1.1 retracted returned in another spelling](upgraded-retraction-lifted-by-spelling.md)
+- [A wall missed a group that was nested from outside the base](wall-misses-group-nested-outside-the-base.md)
+- [A wall missed a member from a trusted domain](wall-misses-member-from-trusted-domain.md)
 - [wall-on-empty-claim-folder-stops-import](wall-on-empty-claim-folder-stops-import.md)
 - [A wall that was repeated by hand didn't reach what had left](wall-repeated-by-hand-is-not-carried.md)
 - [wall-stays-behind-between-retracted-ids](wall-stays-behind-between-retracted-ids.md)
@@ -516,6 +562,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [walls-only-misses-other-names](walls-only-misses-other-names.md)
 - [Chunks behind a walls-only parent emptied a search](walls-only-parent-empties-search.md)
 - [A walls-only parent handed a document to a confined key](walls-only-parent-hands-document-to-confined-key.md)
+- [A walls-only parent past the limit on depth missed later walls](walls-only-parent-past-the-depth-limit.md)
 - [walls-only-row-shows-new-version](walls-only-row-shows-new-version.md)
 - [walls-only-row-takes-unknown-names](walls-only-row-takes-unknown-names.md)
 - [If a withheld folder is emptied into a small open one, that one's own files are hidden until `picket lift`](withheld-folder-emptied-into-open-one-hides-it.md)
@@ -566,6 +613,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An expiry with an added note missed the new id](expiry-with-added-note-misses-new-id.md)
 - [An expiry that came with new metadata missed the new id](expiry-with-new-metadata-misses-new-id.md)
 - [An export forgot that a person had moved a document](export-forgets-move-by-hand.md)
+- [An export lost a person's level beneath a feed's](export-lost-the-level-beneath-a-feeds.md)
+- [A gateway's fast clock froze a feed's document](fast-gateway-clock-froze-a-document.md)
 - [A wrong leader's clock made a release skip lost moves](fast-leader-makes-release-skip-lost-moves.md)
 - [A folder's import withdrew a feed's document at a retracted file's id](feed-document-at-retracted-files-id-is-withdrawn.md)
 - [feed-history-purges-namesake](feed-history-purges-namesake.md)
@@ -579,8 +628,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A feed's expiry on an old id missed the new id](feeds-expiry-on-old-id-misses-new-id.md)
 - [feeds-move-keeps-no-superseded-version](feeds-move-keeps-no-superseded-version.md)
 - [A feed's passing level erased a folder's kept one](feeds-passing-level-erases-kept-folder-level.md)
+- [A feed's withdrawal waited behind its puts](feeds-withdrawal-waited-behind-its-puts.md)
 - [A file that is moved by mistake and copied back stays hidden](file-moved-by-mistake-and-copied-back-is-hidden.md)
 - [A file that moved during a walk lost its wall](file-moved-during-a-walk-is-served-without-its-wall.md)
+- [A file that was renamed to a readable kind lost its wall](file-renamed-to-a-readable-kind-loses-its-wall.md)
 - [filed-away-text-served-by-placed-host](filed-away-text-served-by-placed-host.md)
 - [A flipped bit in a host's `cluster.json` could still undo a move everywhere](flipped-bit-in-unguarded-cluster-json-spreads.md)
 - [folder-import-ends-hand-move](folder-import-ends-hand-move.md)
@@ -598,6 +649,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A padded highlight split a word and a sum](html-padded-highlight-splits-word-and-sum.md)
 - [An id that was loaded after a restore ignored its lost move](id-loaded-here-ignores-lost-move.md)
 - [An identifier that starts like a sum was split](identifier-that-starts-like-currency-is-split.md)
+- [A kept-out user's search stopped the gateway for all](kept-out-users-search-stops-the-gateway-for-all.md)
 - [A lapsed id's new status expired its renewal](lapsed-ids-new-status-expires-renewal.md)
 - [A large load judged a move by what had since become of the old place](large-load-judges-move-by-later-place.md)
 - [A large put took gigabytes](large-put-takes-gigabytes.md)
@@ -614,11 +666,13 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A late move left its old id without a wall](late-move-leaves-old-id-unwalled.md)
 - [A late move took the old ids of its id's next document](late-move-takes-wall-of-later-old-id.md)
 - [A late move through a reused id missed a retraction](late-move-through-reused-id-misses-retraction.md)
+- [A late move undid a later edit](late-move-undid-a-later-edit.md)
 - [A late move undoes a revocation on the thing that moves](late-move-undoes-own-revocation.md)
 - [A merge that is named late misses a taker of part of the text](late-named-merge-misses-taker-of-part.md)
 - [A late newcomer stays hidden](late-newcomer-stays-hidden.md)
 - [A late night tied a newcomer to the id's last document](late-night-ties-newcomer-to-last-document.md)
 - [A late postponement undid an expiry of the old id](late-postponement-undoes-expiry-of-old-id.md)
+- [A late put revived a row that its feed had dropped again](late-put-revived-a-row-that-its-feed-had-dropped-again.md)
 - [A late return left an old id open](late-return-leaves-old-id-open.md)
 - [A move that was made twice hid the way of a late return](late-return-leaves-old-id-unwalled.md)
 - [late-split-ends-its-rest-for-good](late-split-ends-its-rest-for-good.md)
@@ -651,6 +705,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A move to a new folder hid documents for a moment](move-to-new-folder-hides-documents-from-search.md)
 - [A moved file that is restored at its old place has its old readers](moved-file-restored-at-old-place-has-old-readers.md)
 - [A moved file that is restored has its old readers](moved-file-restored-has-old-readers.md)
+- [Moved folders multiplied their departures](moved-folders-multiplied-departures.md)
 - [`moved_from` left walls behind](moved-from-drops-walls.md)
 - [Naming only a first id brought back a folder that the document had left](moved-from-first-id-takes-left-folder.md)
 - [moved-from-merge-opens-host](moved-from-merge-opens-host.md)
@@ -701,6 +756,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A scan's known heir was passed over](recorded-heir-of-scan-is-passed-over.md)
 - [refusal-says-nothing-was-done-but-old-id-has-ended](refusal-says-nothing-was-done-but-old-id-has-ended.md)
 - [refused-move-leaves-its-grant-on-the-new-id](refused-move-leaves-its-grant-on-the-new-id.md)
+- [A refused move was applied when it was repeated](refused-move-was-applied-when-repeated.md)
 - [A refused put still carried its move](refused-put-still-carries-its-move.md)
 - [`release` held back a later file of a retracted file's name](release-holds-back-later-file-of-that-name.md)
 - [`release` held back another part of a split file, and didn't say so](release-holds-back-other-part-of-split-file.md)
@@ -754,6 +810,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A retracted figure was served at a named neighbour](retracted-figure-at-named-neighbour-is-served.md)
 - [A retracted part was served under an id from before the split](retracted-part-is-served-under-id-before-split.md)
 - [retracted-text-of-a-feeds-file-returns-after-upgrade](retracted-text-of-a-feeds-file-returns-after-upgrade.md)
+- [Retracting a document's old ids stopped all retractions](retracting-a-documents-old-ids-stopped-retractions.md)
 - [retraction-misses-moved-from](retraction-misses-moved-from.md)
 - [A retraction missed the old id of a released move](retraction-misses-old-id-after-release.md)
 - [retraction-of-old-id-misses-merged-text](retraction-of-old-id-misses-merged-text.md)
@@ -828,6 +885,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Two merges in one import kept the last host's readers](chained-merges-in-one-import-keep-last-hosts-readers.md)
 - [clause-cut-beside-held-back-edit-is-served](clause-cut-beside-held-back-edit-is-served.md)
 - [A confined key confirms a guess at another's file](confined-key-confirms-guess-at-other-files.md)
+- [The console said "Kept" of a file that stayed in question](console-says-kept-of-file-in-question.md)
+- [A converted file kept its old reading](converted-file-keeps-its-old-reading.md)
 - [A restore left the marks that say that all records are upgraded](copied-upgrade-mark-leaves-old-ids-open.md)
 - [A copy of a served file is hidden](copy-of-live-sibling-is-hidden.md)
 - [A corrected figure before a capital was held back](corrected-figure-before-capital-is-held-back.md)
@@ -844,12 +903,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [The edition of a retracted file that had once been absent was served](edition-of-returned-retracted-file-is-served.md)
 - [An emptied imported file keeps a rehired user out](emptied-imported-file-keeps-rehire-out.md)
 - [An exact copy of a form letter inherited nothing](exact-copy-of-form-letter-drops-all.md)
+- [An export never withdrew a row that the API had loaded first](export-never-withdrew-a-row-first-loaded-by-the-api.md)
 - [A file that moved during an import lost everything](file-moved-during-import-drops-all.md)
 - [A bulk retraction skipped a document in question](folder-retraction-skips-document-in-question.md)
 - [footnote-mark-joins-figure-on-slide](footnote-mark-joins-figure-on-slide.md)
 - [A form from an older template is closed](form-from-older-template-is-closed.md)
 - [A form whose placeholder was replaced is hidden](form-with-filled-placeholder-is-hidden.md)
 - [A fourth draft served a retracted clause](fourth-draft-serves-retracted-clause.md)
+- [A garbled closing quotation mark freed a retracted sentence](garbled-closing-quote-frees-retracted-sentence.md)
 - [greater-than-sign-is-taken-for-quotation](greater-than-sign-is-taken-for-quotation.md)
 - [One file that a person moved stopped a folder key's imports](hand-move-stops-folder-keys-import.md)
 - [A pale "not" took only part of its sentence](hidden-not-leaves-rest-after-abbreviation.md)
@@ -870,6 +931,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A late withdrawal removed a file that had returned](late-withdrawal-removes-returned-file.md)
 - [Later files waited beside one that waited](later-files-wait-beside-one-that-waits.md)
 - [later-import-revives-overtaken-import](later-import-revives-overtaken-import.md)
+- [Letters that quoted a retracted manual stopped every import](letters-that-quote-a-retracted-manual-stop-every-import.md)
 - [load-beside-fingerprinting-serves-retracted-value](load-beside-fingerprinting-serves-retracted-value.md)
 - [Each load in a recovery stalled for half a minute](load-in-recovery-stalls-half-a-minute.md)
 - [A renamed and purged file returned if its trace was lost](lost-trace-lets-purged-file-return.md)
@@ -893,6 +955,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [One name stopped the import of a folder](one-file-name-stops-folder-import.md)
 - [One file stopped an import](one-readable-file-stops-the-import.md)
 - [one-retracted-mail-blanks-every-later-mail-with-its-standard-subject](one-retracted-mail-blanks-every-later-mail-with-its-standard-subject.md)
+- [One retracted thread made the review take minutes](one-retracted-thread-makes-review-take-minutes.md)
 - [One retraction hid every new letter on a share](one-retraction-hides-every-new-letter.md)
 - [An overlapping import failed a slow one](overlapping-import-fails-slow-import.md)
 - [An overtaken import lifted an expiry](overtaken-import-lifts-expiry.md)
@@ -907,19 +970,24 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A few private copies made a secret count as a footer](private-copies-make-a-secret-common.md)
 - [Quoted advice counted as a stock sentence](quoted-advice-counts-as-stock-sentence.md)
 - [quoted-figure-becomes-greater-than](quoted-figure-becomes-greater-than.md)
+- [A recovery served a copy of retracted text](recovery-served-a-copy-of-retracted-text.md)
 - [A source_version kept --reinstate from working](reinstate-ignored-with-source-version.md)
 - [reinstated-file-is-retracted-again](reinstated-file-is-retracted-again.md)
 - [A release covered what its reviewer never saw](release-covers-what-was-not-shown.md)
 - [`release` held back later edits though a retraction had been repeated](release-holds-back-edits-after-repeated-retraction.md)
+- [A folder's release opened files that nobody was shown](release-of-folder-opens-unlisted-files.md)
 - [A release served a whole retracted sentence](release-serves-retracted-sentence-between-doubtful-stops.md)
 - [`release` took one repeat for all the retractions of a document](release-takes-one-repeat-for-all-retractions.md)
 - [A retracted remark returned beside a long label](remark-beside-long-label-returns.md)
 - [A retraction that was repeated on erased content stopped imports](repeated-chunk-retraction-stops-imports.md)
 - [repeated-import-brings-back-deleted-row](repeated-import-brings-back-deleted-row.md)
 - [reply-before-finalize-serves-subject-that-the-release-retracted](reply-before-finalize-serves-subject-that-the-release-retracted.md)
+- [A reply served a short retracted subject](reply-serves-short-retracted-subject.md)
+- [A reply served a subject that was retracted before the upgrade](reply-serves-subject-retracted-before-the-upgrade.md)
 - [A retraction by condition missed a file that returned](retract-where-misses-file-that-returns.md)
 - [A retracted clause that was cut beside an edit was served elsewhere](retracted-clause-cut-beside-an-edit-is-served.md)
 - [retracted-figure-returns-in-changed-row](retracted-figure-returns-in-changed-row.md)
+- [Retracted form letters stalled every import](retracted-form-letters-stall-every-import.md)
 - [A retracted remark returned beside an edit](retracted-remark-returns-beside-an-edit.md)
 - [retracted-sentence-returns-before-abbreviation](retracted-sentence-returns-before-abbreviation.md)
 - [retracted-sentence-returns-before-no-break-space](retracted-sentence-returns-before-no-break-space.md)
@@ -944,6 +1012,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Answers in review were missing from the history](review-answers-are-missing-from-the-history.md)
 - [Several answers stopped midway](review-stops-midway.md)
 - [rows-are-slow-to-import-after-a-retraction](rows-are-slow-to-import-after-a-retraction.md)
+- [The same file in two shares kept serving](same-file-in-two-shares-keeps-serving.md)
 - [The second form on the day of a rewording is hidden](second-form-on-day-of-rewording-is-hidden.md)
 - [A second import served a file that waited for an answer](second-import-serves-file-that-waits.md)
 - [A sentence that was added to a retracted file was served](sentence-added-to-retracted-file-is-served.md)
@@ -991,6 +1060,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [Covered text was served](covered-text-is-served.md)
 - [Covered text was still served](covered-text-is-still-served.md)
 - [Decorated files were refused](decorated-files-are-refused.md)
+- [A digest served its messages' Bcc and hidden HTML](digest-serves-bcc-and-hidden-html.md)
 - [A bound control served its old value](docx-bound-control-serves-old-value.md)
 - [A bound date of the same day was left out](docx-bound-date-of-same-day-is-left-out.md)
 - [A bound tick or date served its old value](docx-bound-tick-serves-old-value.md)
@@ -1039,6 +1109,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A long note hid a document's end](parquet-long-note-hides-end-date.md)
 - [Parquet's months and durations were stored as bare integers](parquet-month-becomes-a-count.md)
 - [Of two Parquet columns with one name, the last won](parquet-repeated-column-last-wins.md)
+- [A partitioned Parquet export lost its expiry](partitioned-parquet-lost-its-expiry.md)
 - [Arabic words in a PDF were stored backwards](pdf-arabic-words-are-reversed.md)
 - [A black box on a scan hid nothing](pdf-black-box-on-ocr-scan-is-served.md)
 - [Close cells of a PDF's table ran together](pdf-close-cells-run-together.md)
@@ -1078,13 +1149,17 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A common grade had a search refused](common-grade-is-refused.md)
 - [Filters were ignored or replaced](console-filters-ignored.md)
 - [Old results stood under new filters](console-old-search-under-new-filters.md)
+- [A count included documents that the filter excludes](count-included-documents-that-the-filter-excludes.md)
 - [Damaged postings were searched until a restart](damaged-postings-go-unnoticed.md)
 - [An excluded number came first](excluded-number-comes-first.md)
+- [Expired documents slowed every search by words](expired-documents-slow-every-search-by-words.md)
 - [A facet was said to be partial beside puts](facet-is-partial-beside-puts.md)
 - [A facet on long lists exhausted the gateway](facet-on-long-lists-exhausts-gateway.md)
 - [A few words of a deleted file shed its wall](few-words-of-deleted-file-shed-wall.md)
 - [A filter missed a document whose fingerprints were owed](filter-misses-document-in-debt.md)
+- [The first search by words started the warm-up](first-search-by-words-starts-the-warm-up.md)
 - [Garbled or truncated postings ended the node](garbled-postings-crash-the-node.md)
+- [A hidden code took a result from a prefix](hidden-code-took-a-result-from-a-prefix.md)
 - [Hidden documents decide a refusal for cost](hidden-document-decides-refusal-for-cost.md)
 - [Initials miss their other spelling](initials-miss-their-other-spelling.md)
 - [A key ignored the sign of a number](key-ignores-sign-of-number.md)
@@ -1093,6 +1168,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [last-releases-command-leaves-dropped-rows-unfenced](last-releases-command-leaves-dropped-rows-unfenced.md)
 - [A late write of synonyms undid a later one](late-synonyms-undo-later-write.md)
 - [A later page named a correction that was hidden by then](later-page-names-hidden-correction.md)
+- [A long corrected query left a second typo](long-corrected-query-left-a-second-typo.md)
 - [A long identifier was missed in a file's name](long-identifier-is-missed-in-file-name.md)
 - [A long query dropped short identifiers](long-query-drops-identifier.md)
 - [A minus before a grade excluded nothing](minus-grade-is-not-excluded.md)
@@ -1130,6 +1206,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A cell of two words hid its category](two-word-cell-hides-category.md)
 - [A cell of two words returned in its own row](two-word-cell-returns-in-row-with-same-first-cell.md)
 - [The word as typed counted only in short queries](typed-form-counts-only-in-short-queries.md)
+- [A typo stayed after a correction was withdrawn](typo-stayed-after-a-correction-was-withdrawn.md)
 - [An unrelated row of the same category was held back](unrelated-row-of-same-category-is-held-back.md)
 - [During an upgrade, searches dropped chunks with a glued label](upgrade-drops-chunks-with-glued-label.md)
 - [A withheld name crowds out another](withheld-name-crowds-out-another.md)
@@ -1139,6 +1216,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 ## Vectors and embedding
 
 - [A user who sees a few huge documents had too low a recall](aimed-scans-miss-huge-documents.md)
+- [A change of model under one name embedded nothing](change-of-model-under-one-name-embedded-nothing.md)
 - [A damaged record of the embedding stopped a node](damaged-embedding-record-stops-node.md)
 - [A dead connection kept the embedding endpoint away](dead-connection-keeps-embedding-endpoint-away.md)
 - [The key couldn't go in `api-key`](embed-azure-key-header.md)
@@ -1168,12 +1246,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 - [A save is taken for damage](a-save-is-taken-for-damage.md)
 - [all-chunks-retracted-keeps-title](all-chunks-retracted-keeps-title.md)
+- [A bad sector in the newest content file stopped every start](bad-sector-stopped-every-start.md)
 - [Bare numbers in `where` and in lists were rounded](bare-numbers-are-rounded.md)
 - [catch-up-ignores-found-index-disk](catch-up-ignores-found-index-disk.md)
 - [A change during a shard's search dropped a result](change-during-search-drops-result.md)
 - [A sorted search lacked a document whose chunk had just been retracted](chunk-retraction-drops-document-from-sort.md)
 - [A chunk's retraction hid the document's other chunks for a moment](chunk-retraction-hides-other-chunks-from-search.md)
 - [Retracted text in a chunk's metadata is not erased](chunks-metadata-keeps-retracted-text-on-disk.md)
+- [A cleared title made searches wait for a lagging shard](cleared-title-waits-for-a-lagging-shard.md)
 - [Closings stopped while a shard was away](closings-stop-while-a-shard-is-away.md)
 - [A correction beside a down shard served an excerpt](correction-beside-down-shard-serves-excerpt.md)
 - [A small count is refused beside a large patch](count-refused-beside-large-patch.md)
@@ -1186,12 +1266,16 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A gateway kept memory after names had gone](gateway-keeps-memory-of-dead-names.md)
 - [Text held back for a debt stayed so](held-for-a-debt-stays-held.md)
 - [A hold said that an erased version was kept](hold-hides-erased-version.md)
+- [One shard's hung disk stopped the verdicts on all](hung-disk-of-one-shard-stops-verdicts-on-all.md)
 - [An index node with a hung disk passed status](hung-index-disk-passes-status.md)
+- [One hung index disk stopped all puts of a key](hung-index-disk-stops-all-puts-of-a-key.md)
 - [A hex dump filled the memory, and held up its shard](identifier-chains-fill-index-memory.md)
+- [A node that almost fitted its memory slowed every search, in silence](index-nodes-short-of-memory-slow-every-search.md)
 - [keep-superseded-put-never-fits](keep-superseded-put-never-fits.md)
 - [Content that every replica had lost could not be put again](lost-content-cannot-be-loaded-again.md)
 - [A replica's start erased the note of a neighbour whose disk was being put back](neighbours-start-erases-note.md)
 - [A noted hold kept nothing until the release](noted-hold-keeps-nothing-until-release.md)
+- [A document that was saved again and again was never found](often-saved-document-is-never-found.md)
 - [one-failed-erasure-ends-all-erasing-of-a-segment](one-failed-erasure-ends-all-erasing-of-a-segment.md)
 - [A store that one of two shards knew to have gone back served](one-shard-of-two-remembers-revocation.md)
 - [A store that only index nodes knew to have gone back served](only-index-nodes-remember-revocation.md)
@@ -1199,6 +1283,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [passing-read-error-makes-searches-partial-for-good](passing-read-error-makes-searches-partial-for-good.md)
 - [A patch hid its document at a serving copy](patch-hides-document-at-serving-copy.md)
 - [A patched document left searches until it was indexed again](patched-document-leaves-searches.md)
+- [Patches outran the index](patches-outrun-the-index.md)
 - [paused-shard-retracts-whole-host](paused-shard-retracts-whole-host.md)
 - [A purged segment came back after a power cut](purged-segment-returns-after-power-cut.md)
 - [Retracting what `document_ids` listed erased a document in another folder](python-listing-erases-by-deleted-id.md)
@@ -1219,8 +1304,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [retract-then-purge-erases-file-saved-over](retract-then-purge-erases-file-saved-over.md)
 - [A retraction by condition erased a version that never matched](retract-where-erases-what-no-longer-matches.md)
 - [retracted-cell-returns-in-spaced-row](retracted-cell-returns-in-spaced-row.md)
+- [A retracted clause made everybody's searches partial](retracted-clause-makes-everybodys-searches-partial.md)
 - [A retraction erased a field whose name its chunk used](retraction-erases-field-by-its-name.md)
 - [A search of titles or keys missed innocent documents, and was not partial](search-misses-label-that-is-being-compared.md)
+- [A shard that came back from a storm overloaded the gateway](shard-back-from-a-storm-overloads-the-gateway.md)
 - [A shard between a retraction and its check miscounted](shard-between-retraction-and-its-check-miscounts.md)
 - [`shard retire` hung on a standby](shard-retire-hangs-on-standby.md)
 - [A shard that was ahead made an answer short](short-answer-from-shard-ahead.md)
@@ -1252,7 +1339,10 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A search that queued behind a lost store was refused for overload](queued-search-blames-overload.md)
 - [A part that was pasted back into the rest of its file shed its restrictions](rejoined-file-sheds-its-parts-retraction.md)
 - [A clause shed its restrictions with its number](renumbered-clause-sheds-restrictions.md)
+- [Searches of kept-out users overloaded the cluster](searches-of-kept-out-users-overload-the-cluster.md)
 - [A shift of long numbered records shed walls](shift-of-long-numbered-records-sheds-wall.md)
+- [A slight overload refused a third of all searches](slight-overload-refuses-a-third.md)
+- [A storm of reissues starved puts](storm-of-reissues-starves-puts.md)
 - [A bracketed sentence that followed a heading on one line shed its retraction](word-joined-bracket-sheds-retraction.md)
 
 ## Backups and recovery
@@ -1263,6 +1353,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An archive that 0.3.0 started forgot its `--keep`](archive-of-old-release-forgets-its-keep.md)
 - [The losers of a race for a name timed out](archive-race-of-eight-writers.md)
 - [A restore served retracted text in metadata](archive-restore-serves-retracted-value.md)
+- [`archive start` left an archive without the mark of a stop](archive-start-left-an-archive-without-a-mark.md)
 - [An archive whose log ended before its newest snapshot couldn't be restored at all](archive-without-its-last-log-is-unrestorable.md)
 - [An archive without its periods passes for sound](archive-without-periods-is-sound-and-pruned.md)
 - [An auditor's copy spoils the archive](auditors-copy-spoils-the-archive.md)
@@ -1309,11 +1400,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An unchanged folder was refused after a catch-up without index disks](catch-up-without-index-disks-makes-folder-stale.md)
 - [cell-hidden-by-conditional-format-is-served](cell-hidden-by-conditional-format-is-served.md)
 - [Clocks that went back just after an expiry brought the text back](clocks-go-back-just-after-expiry.md)
+- [A cluster served though its archive was ahead](cluster-served-though-its-archive-was-ahead.md)
 - [A copied archive skipped the test of conditional writes](copied-archive-skips-test-of-conditional-writes.md)
 - [correction-after-struck-figure-vanishes](correction-after-struck-figure-vanishes.md)
 - [A damaged last entry stopped the archive, but not the writes](damaged-last-entry-stops-archive.md)
 - [A release wrote over a list of restrictions that it couldn't read](damaged-list-is-dropped-by-release.md)
 - [A dated backup is hidden when part of the draft is published](dated-backup-is-hidden-when-part-is-published.md)
+- [Deleting a group never ended after a catch-up](deleting-a-group-never-ended-after-a-catch-up.md)
+- [The directory could not remove a member after a late catch-up](directory-could-not-remove-a-member-after-a-catch-up.md)
 - [A shard that was down kept revocations out of the archive](down-shard-keeps-revocations-out-of-archive.md)
 - [A gateway's fast clock hid the archive's gap](fast-clock-hides-the-archives-gap.md)
 - [A gateway's fast clock made a restore to a time lose writes](fast-clock-makes-restore-to-lose-writes.md)
@@ -1349,6 +1443,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A late catch-up hid a scan that had gained text](late-catch-up-hides-scan-that-gained-text.md)
 - [late-catch-up-keeps-superseded-source-version](late-catch-up-keeps-superseded-source-version.md)
 - [A late catch-up kept a version that was retracted and replaced](late-catch-up-keeps-version-retracted-and-replaced.md)
+- [A late catch-up kept what a stale load had granted](late-catch-up-kept-what-a-stale-load-granted.md)
 - [late-catch-up-leaves-deleted-row-served-for-good](late-catch-up-leaves-deleted-row-served-for-good.md)
 - [A late catch-up left an ended admin key working](late-catch-up-leaves-ended-admin-key.md)
 - [A late catch-up missed the conversion of a new scan](late-catch-up-misses-converted-new-scan.md)
@@ -1374,6 +1469,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A version that catch-up recovered lost an innocent title](recovered-version-loses-innocent-title.md)
 - [A recovery in the manual's order served a retracted file](recovery-in-manuals-order-serves-retracted-file.md)
 - [A recovery cut an archive's `--keep` to seven days](recovery-shortens-archives-keep.md)
+- [A recovery unlinked a user's other spelling](recovery-unlinked-a-users-other-spelling.md)
+- [A release applied a list that waited for the operator](release-applied-a-list-that-waited.md)
 - [A release found no gap, though the old cluster had run on](release-finds-no-gap-though-archive-outran-catch-up.md)
 - [A release revived an ended admin key](release-revives-ended-admin-key.md)
 - [A released standby denied earlier readings](released-standby-denies-earlier-readings.md)
@@ -1393,6 +1490,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [restore-to-time-leaves-deleted-row-served-for-good](restore-to-time-leaves-deleted-row-served-for-good.md)
 - [A restore to a time lost text that came late](restore-to-time-loses-text-that-came-late.md)
 - [A restore withheld an innocent title](restore-to-time-withholds-innocent-title.md)
+- [A restored receipt named a clean backup](restored-receipt-named-a-clean-backup.md)
 - [A restored state served one file's text as another's](restored-state-serves-one-files-text-as-another.md)
 - [A restored trail dropped all after a missing piece](restored-trail-drops-all-after-missing-piece.md)
 - [Stopping a second archive forgot the first](second-archive-stop-forgets-first-fence.md)
@@ -1402,10 +1500,12 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A site without its archive serves past a fence (open)](site-without-its-archive-serves-past-fence.md)
 - [A slow gateway reports no lag](slow-gateway-reports-no-lag.md)
 - [A standby that was finalized first shed ends at the next move](standby-finalized-first-sheds-later-ends.md)
+- [A standby ignored the end of sign-in](standby-ignored-the-end-of-sign-in.md)
 - [A standby kept credentials that had ended](standby-keeps-ended-credentials.md)
 - [A standby whose archive had lost its log couldn't be released](standby-of-archive-without-log-cant-be-released.md)
 - [A standby refused what its release advised](standby-refuses-what-its-release-advises.md)
 - [A standby served what its source held back](standby-serves-what-its-source-holds-back.md)
+- [`status` never passed on a standby](status-never-passed-on-a-standby.md)
 - [A release called a cluster fenced that had stopped its archive](stopped-archive-is-called-fenced.md)
 - [A stopped archive still held revocations back](stopped-archive-still-blocks-revocations.md)
 - [Releasing a store ignored what the archive had](store-release-ignores-archived-revocation.md)
@@ -1415,12 +1515,15 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An upgrade while the archive was away stopped a lone gateway](upgrade-without-archive-stops-lone-gateway.md)
 - [`archive verify` called an archive sound that lacked text](verify-calls-archive-sound-that-lacks-text.md)
 - [After a restore, `audit who` passed over a trail file that the archive had lost](who-passes-over-lost-archived-trail.md)
+- [A whole catch-up turned sign-in off](whole-catch-up-turned-sign-in-off.md)
 
 ## Audit and holds
 
 - [`archive verify` missed a damaged trail](archive-verify-misses-damaged-trail.md)
 - [`archive verify` missed a trail's file that was gone](archive-verify-misses-trail-file.md)
+- [`audit changes` hid a renumbered claim's past](audit-changes-hid-a-renumbered-claims-past.md)
 - [`audit changes` said nothing of lost history](audit-changes-hides-lost-history.md)
+- [`audit who` missed the readers of a merged claim](audit-who-missed-readers-of-a-merged-claim.md)
 - [automatic-reply-serves-subject-of-purged-mail](automatic-reply-serves-subject-of-purged-mail.md)
 - [A catch-up purged the file that had taken an old name](catch-up-purges-file-that-took-old-name.md)
 - [catch-up-undoes-purge](catch-up-undoes-purge.md)
@@ -1434,6 +1537,8 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An edit and a purge waited for a dead directory](edit-waits-for-dead-directory.md)
 - [An export of 0.1.1 granted again if the key lacked `audit`](export-of-011-regrants-without-audit-scope.md)
 - [One full node kept a trail's lost copy from being made again](full-node-blocks-second-copy-of-trail.md)
+- [A disk that the trail had filled never freed itself](full-trail-disk-never-freed-itself.md)
+- [A gateway too slow for its callers never stepped aside](gateway-too-slow-for-its-callers-never-steps-aside.md)
 - [A feed brought purged text back after the version store went back](going-back-serves-purged-text.md)
 - [A large minute stopped every sweep of kept versions](kept-versions-never-expire-after-bulk-put.md)
 - [A late purge erased a later put](late-purge-erases-later-put.md)
@@ -1442,6 +1547,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A lost purge left no trace if the document was then replaced](lost-purge-before-replacement-leaves-no-trace.md)
 - [One lost trail file made `audit who` fail for every range](lost-trail-file-fails-every-range.md)
 - [A new hold lets a release copy purged text](new-hold-lets-release-copy-purged-text.md)
+- [A noted purge erased the correction](noted-purge-erased-the-correction.md)
 - [An old purge erased held text that was put after the restore](old-purge-erases-held-text-put-here.md)
 - [old-purge-erases-text-under-hold-of-same-reason](old-purge-erases-text-under-hold-of-same-reason.md)
 - [A gateway on an older disk vouched for its traces](older-gateway-disk-lets-purged-file-return.md)
@@ -1459,6 +1565,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [purged-text-lands-after-receipt-when-link-heals](purged-text-lands-after-receipt-when-link-heals.md)
 - [purged-text-stays-behind-failed-write](purged-text-stays-behind-failed-write.md)
 - [Purged text stayed in the blocks of unlinked files](purged-text-stays-on-the-disk.md)
+- [A reading during a step of the clock was misdated](reading-during-a-clock-step-was-misdated.md)
 - [A purged document's old id was called unpurged](receipt-denies-purge-of-old-id.md)
 - [A purge's receipt forgot the first place of an archive that had been copied](receipt-forgets-archives-first-place.md)
 - [A purge's receipt omitted retired nodes](receipt-omits-retired-nodes.md)
@@ -1473,6 +1580,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [The repeat of an applied patch was refused](repeat-of-applied-patch-is-refused.md)
 - [A repeated hold or purge got another answer](repeated-hold-or-purge-answers-differently.md)
 - [A repeated load got other outcomes](repeated-load-answers-differently.md)
+- [A repeated purge hit an earlier file of its name](repeated-purge-hit-an-earlier-file-of-its-name.md)
 - [reply-serves-subject-of-purged-mail](reply-serves-subject-of-purged-mail.md)
 - [A restored cluster explained a time in which it never served](restored-cluster-explains-time-it-never-served.md)
 - [`shard retire` discarded the only copy of an audit trail](shard-retire-drops-only-trail-copy.md)
@@ -1482,12 +1590,14 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [`status` didn't say which node had refused a trail's copy](status-omits-which-node-refused-a-trail.md)
 - [`status` passed just after `gateway remove --lost`, with a trail on one node](status-passes-with-one-copy-of-lost-gateways-trail.md)
 - [`status` passed while a trail had one copy](status-passes-with-one-copy-of-trail.md)
+- [A thousand purges were never confirmed](thousand-purges-were-never-confirmed.md)
 - [trail-stays-on-one-host-after-a-hiccup](trail-stays-on-one-host-after-a-hiccup.md)
 - [An unmounted archive swallowed the audit trail](unmounted-archive-swallows-audit-trail.md)
 - [A purge missed a file that 0.1.2 had rotated into a name, and then lost](upgrade-purge-misses-rotated-file.md)
 - [A purge missed the file that a part had been split off under 0.1.2](upgrade-purge-misses-split.md)
 - [After an upgrade from 0.1.1, `audit verify` said that a gateway had crashed](upgrade-reports-crashed-gateways.md)
 - [`audit verify` called honest responses stale](verify-calls-honest-responses-stale.md)
+- [`audit verify` failed on a quiet day](verify-failed-on-a-quiet-day.md)
 - [`archive verify` took pruning for damage](verify-takes-pruning-for-damage.md)
 - [`audit who` cleared a misspelt id](who-clears-a-misspelt-id.md)
 - [`audit who` found nobody behind a busy old name](who-finds-nobody-behind-busy-old-name.md)
@@ -1508,6 +1618,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An incomplete audit download looked complete](console-incomplete-download.md)
 - [The console's list kept a hold that had been released](console-keeps-released-hold-in-list.md)
 - [A result's link in the console opened another file](console-link-opens-another-file.md)
+- [The console misled confined and audit keys](console-misled-confined-and-audit-keys.md)
 - [A grant's preview hid its losses](console-preview-hides-losses.md)
 - [The console's preview of a move said that nobody would gain](console-preview-keeps-walls.md)
 - [A release in the console said "nothing was done" after it had lifted a retraction](console-release-is-half-done.md)
@@ -1520,6 +1631,9 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A name was called unknown after it had been named](console-unknown-name-stays-unknown.md)
 - [Text that crosses a confined key's root waits for another key](crossing-text-waits-for-unconfined-key.md)
 - [A drained gateway hid a lost rotation](drained-gateway-hides-lost-rotation.md)
+- [Finishing a change of CA locked out an operator who was cut off](finishing-a-ca-locked-out-the-operator.md)
+- [A gateway ignored the deposit of a rotated secret](gateway-ignored-the-deposit-of-a-secret.md)
+- [The Go client denied a write that it had resent](go-client-denied-a-write-that-it-had-resent.md)
 - [The Go client stayed with a dead path](go-client-stays-at-dead-path.md)
 - [`--keep-old` revived an ended admin key](keep-old-revives-ended-admin-key.md)
 - [A key that was made across a rotation was unknown](key-made-across-a-rotation-is-unknown.md)
@@ -1540,11 +1654,13 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A removed gateway's key passes for the load balancer](removed-gateways-key-passes-for-balancer.md)
 - [A replaced host keeps the admin key](replaced-host-keeps-admin-key.md)
 - [A restore into the old bundles revived an ended admin key](restore-into-old-bundles-revives-admin-key.md)
+- [A running command never trusted a new CA](running-command-never-trusted-a-new-ca.md)
 - [A setting or a rotation on a restored cluster cost it the old one's later puts and grants](setting-or-rotation-costs-later-puts.md)
 - [Two folders with like names closed a share](two-alike-folders-close-the-whole-share.md)
 
 ## Tests and checks
 
+- [A test's pile of puts was too small by chance](a-pile-of-puts-was-too-small-by-chance.md)
 - [Chaos took a woken gateway's old snapshot for a new one](chaos-dates-woken-snapshot-by-its-time.md)
 - [A run of chaos left its stale file unchecked](chaos-leaves-stale-file-unchecked.md)
 - [A hold missed the parts of a file that had a twin](hold-misses-file-that-has-a-twin.md)
