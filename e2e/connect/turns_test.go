@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/connect"
 	"larkmoor.example/picket/internal/lab/rig"
 )
@@ -31,7 +32,7 @@ func aJoinerGetsNothingThatHerGroupHasLost(s *site, c company) {
 	require.Equal(t, about("stays.txt"), s.served("ana", "ana.txt")+s.served("ana", "stays.txt"))
 
 	before := s.lease()
-	s.follow("--every", "50ms")
+	s.follow("--every", "300ms")
 	rig.Eventually(t, "the connector runs", func() bool { return s.lease() != before })
 	s.admin.SetRules("dee.txt", c.only("ben"))
 	s.domain.SetMember("legal", "dee", true)
@@ -39,7 +40,12 @@ func aJoinerGetsNothingThatHerGroupHasLost(s *site, c company) {
 	s.readDirectory()
 	require.Empty(t, s.served("dee", "dee.txt"))
 	rig.Eventually(t, "dee is let in", func() bool { return s.served("dee", "stays.txt") != "" })
-	require.NotEmpty(t, s.note(t.Context(), "claims").Answers["staff"])
+
+	// She may have got in after a keep-out, so another directory asks, and never gives up.
+	note := []byte(`{"kind": "ldaps", "domain": "S-1-5-21-7-8-9", "question": "word"}`)
+	_, err = s.client.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Source: connect.NotePrefix + "partners", SourceNote: note})
+	require.NoError(t, err)
+	rig.Eventually(t, "the share answers", func() bool { return s.note(t.Context(), "claims").Answers["partners"] == "word" })
 }
 
 // A connector stalls after it has read a file, or just before its put. A second one loads an edit and a closing, and the first goes on.
