@@ -42,8 +42,8 @@ One of the two wipes of a zone found it killed already, and wiped nothing. The c
 
 | finding | seen | outcome |
 | --- | --- | --- |
-| **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file, and [a script](../faults/connect/samba-keeps-deny-of-group-that-was-left.py) | The descriptor admits her. It has the same bytes once Samba admits her too, so [this stands as a limit](a-share-waits-for-its-directories.md#sambas-unix-list). To close it, a user's allow would have to be dropped wherever a group is denied |
-| **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file, and a script, which is now a test | Mended after these runs: [what opens a file waits for a later pass of the directory](a-share-waits-for-its-directories.md). The other order, of a joiner while the share's connector is dead, is open and has [a script](../faults/connect/joiner-reads-file-closed-to-her-new-group.py) |
+| **Samba refuses a user whom Picket serves.** A file denies a group and allows one of its members, who then leaves the group. Samba has written the deny into her own entry of the Unix list, and refuses her until the rules are set again | 42 reads of one file, and [a script](bugs/samba-keeps-deny-of-group-that-was-left.md) | The descriptor admits her. It has the same bytes once Samba admits her too, so [this stands as a limit](a-share-waits-for-its-directories.md#sambas-unix-list). To close it, a user's allow would have to be dropped wherever a group is denied |
+| **A directory and a share are read at different times.** While the directory's connector was dead, a user left a group, and a file was then opened to that group. She was served it until the lease ended, though she never could open it | 38 reads of one file, and a script, which is now a test | Mended after these runs: [what opens a file waits for a later pass of the directory](a-share-waits-for-its-directories.md). The other order, of a joiner while the share's connector is dead, is open and has [a script](bugs/joiner-reads-file-closed-to-her-new-group.md) |
 | **A typo stays uncorrected if its word is hidden during the search.** The answer is as typed, at the first snapshot, and the correction was sought at a later one | Six times, and a script, which is now a test | It shows nothing hidden, and is right for the text as typed. But the contract has corrections depend only on the answer's snapshot. [Mended after these runs](a-typo-at-one-snapshot.md) |
 
 In those runs the checker named and counted these three, and didn't fail for them. It failed for the fourth.
