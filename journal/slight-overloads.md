@@ -55,4 +55,5 @@ Three gateways and four shards behind that link, by words, with a capacity of ab
 | then back to the healthy p99 in | 1 s, 1 s, not in 4 s | 1 s each |
 
 **With processors as the limit, nothing is proved.** On two busy cores the capacity moved by a factor of two within a run. At 1.15 times, 0.4.0 lost 7, 0 and 0%, and this design, before the link's three changes, lost 9, 31 and 16%.
-At three times, 0.4.0 had 64 to 86% inside 1 s and 7 to 28% inside 80 ms, and that version 37 to 74% and 0 to 15%. The final version was not run there. Half of the capacity inside 80 ms is shown only in the model.
+At three times, 0.4.0 had 64 to 86% inside 1 s and 7 to 28% inside 80 ms, and that version 37 to 74% and 0 to 15%. The final version had 44, 80 and 61% inside 1 s there, beside 78, 59 and 52% for 0.4.0, and 0 to 30% inside 80 ms.
+In the first of those runs it had not got back to its healthy p99 after 4 s. So neither meets the targets there. Half of the capacity inside 80 ms is shown only in the model.
