@@ -161,6 +161,9 @@ func TestALateBatchKeepsItsExpiryAndUndoesNoEmptying(t *testing.T) {
 	load("import", 3, `{"id": "emptied", "text": ""}`)
 	load("import", 4, `{"id": "emptied", "text": "a diagnosis", "source_version": 2}`)
 	assert.Nil(t, s.get("ana", "emptied"))
-	load("import", 2, `{"id": "emptied", "text": "a plumber", "source_version": 3}`)
+	load("import", 4, `{"id": "emptied", "text": "", "source_version": 3}`)
+	load("import", 4, `{"id": "emptied", "text": "a diagnosis", "source_version": 4}`)
+	assert.Nil(t, s.get("ana", "emptied"))
+	load("import", 2, `{"id": "emptied", "text": "a plumber", "source_version": 5}`)
 	assert.NotNil(t, s.get("ana", "emptied"))
 }

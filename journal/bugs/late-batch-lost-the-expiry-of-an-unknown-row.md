@@ -6,6 +6,6 @@
 
 **Cause.** The gate skipped the late line, and an expiry was noted only for an id that had a record.
 
-**Fix.** The store gives such an id a placeholder with that expiry, which its first version inherits.
+**Fix.** The store gives such an id a placeholder with that expiry, which its first version inherits. The cost: if a second late batch had postponed that date, the claim stays hidden, as a known one would. I kept the fix, since the leak was worse.
 
 **Test.** `TestALateBatchKeepsItsExpiryAndUndoesNoEmptying`.

@@ -6,6 +6,6 @@
 
 **Cause.** A higher number outranked any word, also one that had none.
 
-**Fix.** A word says whether its line had no number, and then only the dates decide.
+**Fix.** A word says whether its line had no number, and then only the dates decide. At first a late numbered emptying cleared that, as a model showed; only a later one does now.
 
 **Test.** `TestALateBatchKeepsItsExpiryAndUndoesNoEmptying`.

@@ -19,3 +19,6 @@ I first took any document that had lately been replaced twice. In a small benchm
 **Left open.** A search with a count, facets or a sort still misses it. So does any search if each save changes its title, or if it has over 4,096 chunks.
 
 **Tests.** `TestAnOftenSavedDocumentIsFoundByWhatItHasKept`, `TestAnOftenSavedDocumentTellsNothingOfItsFormerValues`.
+
+**What the fix broke.** A model showed that 400 searchers of such a document cut the gateway's answers to a third or less, since each search fetched and scored two whole versions. One search at a time now does that,
+and the others go without the document, as they did before (`TestOneSearchAtATimeReadsAnOftenSavedDocument`). Waiting for the turn would have filled the lane, and `partial` would tell that the replaced text had matched. So the bug is only partly mended.

@@ -51,7 +51,7 @@ func (g *Gate) WordsAfterRow(v *wire.Version, row *wire.FeedRow, outcome Outcome
 		state = wire.FeedWord_STATE_EMPTIED
 	}
 	isDated := g.ExportAt != 0 && (!own.GetTentative() || g.RepeatsAt != 0) || g.At <= own.GetAt() && !own.GetTentative()
-	isUnnumbered := state == wire.FeedWord_STATE_EMPTIED && row.SourceVersion == nil
+	isUnnumbered := state == wire.FeedWord_STATE_EMPTIED && (row.SourceVersion == nil || own.GetUnnumbered() && g.At < own.At)
 	if own.GetState() == state && own.GetUnnumbered() == isUnnumbered && isDated && outcome != Withdrawn {
 		return nil
 	}

@@ -40,11 +40,13 @@ func (s *search) admitResaved(v *verdict) {
 	d.admit(v.resaved, s.found, contentsOf(v.winners))
 }
 
-// readResaved returns their chunks that match. What it can't read is merely late.
+// readResaved returns their chunks that match. What it can't read is merely late. That costs as much as hundreds of searches,
+// so one does it at a time, and no other waits for its turn.
 func (s *search) readResaved(ctx context.Context, v *verdict) []match {
-	if v.resaved == nil {
+	if v.resaved == nil || len(v.resaved.winners) == 0 || !s.readsResaved.TryLock() {
 		return nil
 	}
+	defer s.readsResaved.Unlock()
 	wanted, kept, chunks := &verdict{snapshot: v.snapshot}, map[string]gate.Kept{}, 0
 	for i, c := range v.resaved.winners {
 		passage := &v.resaved.passages[i]

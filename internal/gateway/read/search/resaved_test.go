@@ -64,3 +64,18 @@ func TestAnOftenSavedDocumentTellsNothingOfItsFormerValues(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSearchAtATimeReadsAnOftenSavedDocument(t *testing.T) {
+	runScript(t, func(s *script) {
+		for range 4 {
+			saveDiary(s, nil, "flood")
+		}
+		s.catchUp()
+		saveDiary(s, nil, "roof", "flood")
+		s.service.readsResaved.Lock()
+		require.Empty(t, foundByWords(s, &request{Text: "flood"}))
+		require.Zero(t, s.fetches)
+		s.service.readsResaved.Unlock()
+		require.Equal(t, []string{"flood"}, foundByWords(s, &request{Text: "flood"}))
+	})
+}

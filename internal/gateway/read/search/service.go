@@ -7,6 +7,7 @@ package search
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,8 @@ type Service struct {
 	thesauri thesauri
 	// awaitingMarking counts the searches in awaitMarking.
 	awaitingMarking atomic.Int32
+	// readsResaved is held by the one search at a time that reads often saved documents (resaved.go).
+	readsResaved sync.Mutex
 }
 
 // New returns a Service, and registers its metrics.
