@@ -6,4 +6,4 @@
 - **Fix.** A message's body with such a control is ungarbled first, and keeps its earlier wording for retractions. For every other kind of file, and for a byte that was dropped,
   the matcher guesses the common signs, and takes an accented letter as lost.
 - **Test.** `TestRetractedTextIsKnownThoughGarblingHasLostAByte`, and `TestAMessageIsReadAsMailProgramsShowIt`.
-- **Cost.** Garbled Cyrillic or Greek is still missed outside a message's body, where the gap has taken the byte.
+- **Cost.** Garbled Cyrillic or Greek is still missed where a byte was dropped or replaced.
