@@ -229,6 +229,15 @@ func startSecretive(t *testing.T, visible []*pb.Document, random *rand.Rand) sec
 	}}
 }
 
+// awaitVerdicts returns once the gateway has compared the titles and values with the retracted text. Until then a search that
+// names the title or a key is rightly partial.
+func (c secretive) awaitVerdicts(t *testing.T) {
+	rig.Eventually(t, "no title or value is in doubt", func() bool {
+		found, err := c.session.Search(c.session.ctx(), &pb.SearchRequest{User: "ana", Text: "claimant:nobody OR title:nothing"})
+		return err == nil && !found.Partial
+	})
+}
+
 // told returns all that an answer tells, but for its tokens.
 func told(found *pb.SearchResponse) string {
 	found = proto.CloneOf(found)
@@ -258,6 +267,8 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		both   []secretive
 		tokens [][]string
 		cutAt  time.Time
+		// isInDoubt says that the clusters may still be comparing.
+		isInDoubt bool
 	)
 	// A shard that is stale for MaxLag makes every answer partial, so a slow machine goes on with two new clusters.
 	keepStale := func() {
@@ -268,7 +279,7 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		for _, c := range both {
 			require.NoError(t, errorOf(c.session.WriteSynonyms(c.session.ctx(), rules)))
 		}
-		tokens, cutAt = nil, time.Now()
+		tokens, cutAt, isInDoubt = nil, time.Now(), true
 		for _, c := range both {
 			c.Cut(c.Role(cluster.Index), storeNodes(c.Cluster))
 			tokens = append(tokens, c.hide())
@@ -277,7 +288,11 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 	corrected := 0
 	compare := func(when string, queries int, whole bool, beforeEach func()) {
 		for i := range 2 * queries {
-			beforeEach()
+			if beforeEach(); i >= queries && isInDoubt {
+				both[0].awaitVerdicts(t)
+				both[1].awaitVerdicts(t)
+				isInDoubt = false
+			}
 			q := randomListingQuery(random)
 			mayBeTypo := random.IntN(3) == 0
 			if i >= queries {

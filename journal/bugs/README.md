@@ -1145,6 +1145,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 ## Search by words
 
+- [A test raced the comparison of titles](a-test-raced-the-comparison-of-titles.md)
 - [A Chinese synonym had "no word"](chinese-synonym-has-no-word.md)
 - [A common grade had a search refused](common-grade-is-refused.md)
 - [Filters were ignored or replaced](console-filters-ignored.md)
