@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -164,6 +165,7 @@ func TestConsoleInDailyUse(t *testing.T) {
 	run("staff sign in at their provider", func(t *testing.T, b tab) {
 		server, _ := serveProvider(t)
 		picket(t, "sign-in", "--dir", c.Dir, "--issuer", server.URL, "--audience", "console")
+		rig.Eventually(t, "the gateway has heard of the provider", func() bool { return isServed(c.URL(0) + "/console/provider") })
 		b.visit(c.URL(0) + "/console/login.html?code=forged&state=forged")
 		b.mentions("#sign-in-error", "not begun in this tab")
 		b.click("#log-in")
@@ -176,3 +178,5 @@ func TestConsoleInDailyUse(t *testing.T) {
 		b.mentions("#summary", "7 results")
 	})
 }
+
+func isServed(url string) bool { return browser{http.DefaultClient, url}.status("") == http.StatusOK }

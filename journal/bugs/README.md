@@ -6,6 +6,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 ## Consistency and writes
 
+- [A test signed in before its gateway knew how](a-test-signed-in-before-its-gateway-knew-how.md)
 - [An abandoned patch replaced a later one](abandoned-patch-replaces-later-patch.md)
 - [abandoned-preview-blocks-listings](abandoned-preview-blocks-listings.md)
 - [An abandoned put replaced a later one](abandoned-put-replaced-a-later-one.md)
